@@ -274,6 +274,7 @@ type SaveChunkRequest struct {
 	SiteOnly            bool                   `protobuf:"varint,5,opt,name=site_only,json=siteOnly,proto3" json:"site_only,omitempty"`
 	Data                []byte                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`                                                                  // The only field of the messages after the first.
 	MayDeferOffSiteCopy bool                   `protobuf:"varint,16,opt,name=may_defer_off_site_copy,json=mayDeferOffSiteCopy,proto3" json:"may_defer_off_site_copy,omitempty"` // Implies site_only while no other location is reachable.
+	Push                *PushOrder             `protobuf:"bytes,17,opt,name=push,proto3" json:"push,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -357,6 +358,142 @@ func (x *SaveChunkRequest) GetMayDeferOffSiteCopy() bool {
 	return false
 }
 
+func (x *SaveChunkRequest) GetPush() *PushOrder {
+	if x != nil {
+		return x.Push
+	}
+	return nil
+}
+
+// PushOrder asks for a chunk to be sent to sites before its commit. See internal/volume/push.
+type PushOrder struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Sites             uint64                 `protobuf:"varint,1,opt,name=sites,proto3" json:"sites,omitempty"`                                                               // A core.LocationSet, which residency rules allow.
+	TrafficClass      TrafficClass           `protobuf:"varint,2,opt,name=traffic_class,json=trafficClass,proto3,enum=shotfs.v1.TrafficClass" json:"traffic_class,omitempty"` // Of pre-sync.
+	ResidencyRevision uint64                 `protobuf:"varint,3,opt,name=residency_revision,json=residencyRevision,proto3" json:"residency_revision,omitempty"`              // Of a policy that is no newer than the one that chose the sites.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PushOrder) Reset() {
+	*x = PushOrder{}
+	mi := &file_volume_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushOrder) ProtoMessage() {}
+
+func (x *PushOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushOrder.ProtoReflect.Descriptor instead.
+func (*PushOrder) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PushOrder) GetSites() uint64 {
+	if x != nil {
+		return x.Sites
+	}
+	return 0
+}
+
+func (x *PushOrder) GetTrafficClass() TrafficClass {
+	if x != nil {
+		return x.TrafficClass
+	}
+	return TrafficClass_TRAFFIC_CLASS_DEMAND
+}
+
+func (x *PushOrder) GetResidencyRevision() uint64 {
+	if x != nil {
+		return x.ResidencyRevision
+	}
+	return 0
+}
+
+type OfferChunkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunk         *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Lease         uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Order         *PushOrder             `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
+	SourceSite    uint32                 `protobuf:"varint,4,opt,name=source_site,json=sourceSite,proto3" json:"source_site,omitempty"` // To fetch from: the caller's, the writer's, or one that has been offered the chunk.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferChunkRequest) Reset() {
+	*x = OfferChunkRequest{}
+	mi := &file_volume_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferChunkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferChunkRequest) ProtoMessage() {}
+
+func (x *OfferChunkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferChunkRequest.ProtoReflect.Descriptor instead.
+func (*OfferChunkRequest) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OfferChunkRequest) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *OfferChunkRequest) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *OfferChunkRequest) GetOrder() *PushOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *OfferChunkRequest) GetSourceSite() uint32 {
+	if x != nil {
+		return x.SourceSite
+	}
+	return 0
+}
+
 type SaveChunkResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Locations          uint64                 `protobuf:"varint,1,opt,name=locations,proto3" json:"locations,omitempty"`
@@ -368,7 +505,7 @@ type SaveChunkResponse struct {
 
 func (x *SaveChunkResponse) Reset() {
 	*x = SaveChunkResponse{}
-	mi := &file_volume_proto_msgTypes[3]
+	mi := &file_volume_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +517,7 @@ func (x *SaveChunkResponse) String() string {
 func (*SaveChunkResponse) ProtoMessage() {}
 
 func (x *SaveChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[3]
+	mi := &file_volume_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +530,7 @@ func (x *SaveChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveChunkResponse.ProtoReflect.Descriptor instead.
 func (*SaveChunkResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{3}
+	return file_volume_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SaveChunkResponse) GetLocations() uint64 {
@@ -429,7 +566,7 @@ type SaveStripeRequest struct {
 
 func (x *SaveStripeRequest) Reset() {
 	*x = SaveStripeRequest{}
-	mi := &file_volume_proto_msgTypes[4]
+	mi := &file_volume_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +578,7 @@ func (x *SaveStripeRequest) String() string {
 func (*SaveStripeRequest) ProtoMessage() {}
 
 func (x *SaveStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[4]
+	mi := &file_volume_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +591,7 @@ func (x *SaveStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveStripeRequest.ProtoReflect.Descriptor instead.
 func (*SaveStripeRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{4}
+	return file_volume_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SaveStripeRequest) GetHeader() *SaveChunkRequest {
@@ -489,7 +626,7 @@ type SaveStripeResponse struct {
 
 func (x *SaveStripeResponse) Reset() {
 	*x = SaveStripeResponse{}
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +638,7 @@ func (x *SaveStripeResponse) String() string {
 func (*SaveStripeResponse) ProtoMessage() {}
 
 func (x *SaveStripeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +651,7 @@ func (x *SaveStripeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveStripeResponse.ProtoReflect.Descriptor instead.
 func (*SaveStripeResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{5}
+	return file_volume_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SaveStripeResponse) GetQueued() bool {
@@ -553,7 +690,7 @@ type StripePlan struct {
 
 func (x *StripePlan) Reset() {
 	*x = StripePlan{}
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +702,7 @@ func (x *StripePlan) String() string {
 func (*StripePlan) ProtoMessage() {}
 
 func (x *StripePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +715,7 @@ func (x *StripePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripePlan.ProtoReflect.Descriptor instead.
 func (*StripePlan) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{6}
+	return file_volume_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StripePlan) GetLayout() uint32 {
@@ -628,13 +765,14 @@ type AssembleChunkRequest struct {
 	Chunk         *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	Lease         uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	AssemblyId    uint64                 `protobuf:"fixed64,3,opt,name=assembly_id,json=assemblyId,proto3" json:"assembly_id,omitempty"`
+	Push          *PushOrder             `protobuf:"bytes,17,opt,name=push,proto3" json:"push,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AssembleChunkRequest) Reset() {
 	*x = AssembleChunkRequest{}
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +784,7 @@ func (x *AssembleChunkRequest) String() string {
 func (*AssembleChunkRequest) ProtoMessage() {}
 
 func (x *AssembleChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +797,7 @@ func (x *AssembleChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssembleChunkRequest.ProtoReflect.Descriptor instead.
 func (*AssembleChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{7}
+	return file_volume_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AssembleChunkRequest) GetChunk() *Chunk {
@@ -683,6 +821,13 @@ func (x *AssembleChunkRequest) GetAssemblyId() uint64 {
 	return 0
 }
 
+func (x *AssembleChunkRequest) GetPush() *PushOrder {
+	if x != nil {
+		return x.Push
+	}
+	return nil
+}
+
 // FragmentHeader precedes each fragment on a fragment stream. See internal/rpc/fragmentstream.
 type FragmentHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -701,7 +846,7 @@ type FragmentHeader struct {
 
 func (x *FragmentHeader) Reset() {
 	*x = FragmentHeader{}
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +858,7 @@ func (x *FragmentHeader) String() string {
 func (*FragmentHeader) ProtoMessage() {}
 
 func (x *FragmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +871,7 @@ func (x *FragmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentHeader.ProtoReflect.Descriptor instead.
 func (*FragmentHeader) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{8}
+	return file_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FragmentHeader) GetRequestId() uint64 {
@@ -804,7 +949,7 @@ type FragmentResponse struct {
 
 func (x *FragmentResponse) Reset() {
 	*x = FragmentResponse{}
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +961,7 @@ func (x *FragmentResponse) String() string {
 func (*FragmentResponse) ProtoMessage() {}
 
 func (x *FragmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +974,7 @@ func (x *FragmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentResponse.ProtoReflect.Descriptor instead.
 func (*FragmentResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{9}
+	return file_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FragmentResponse) GetRequestId() uint64 {
@@ -864,7 +1009,7 @@ type CloneChunkRequest struct {
 
 func (x *CloneChunkRequest) Reset() {
 	*x = CloneChunkRequest{}
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1021,7 @@ func (x *CloneChunkRequest) String() string {
 func (*CloneChunkRequest) ProtoMessage() {}
 
 func (x *CloneChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1034,7 @@ func (x *CloneChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneChunkRequest.ProtoReflect.Descriptor instead.
 func (*CloneChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{10}
+	return file_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CloneChunkRequest) GetSource() *Chunk {
@@ -936,7 +1081,7 @@ type ReadChunkRequest struct {
 
 func (x *ReadChunkRequest) Reset() {
 	*x = ReadChunkRequest{}
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1093,7 @@ func (x *ReadChunkRequest) String() string {
 func (*ReadChunkRequest) ProtoMessage() {}
 
 func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1106,7 @@ func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReadChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{11}
+	return file_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadChunkRequest) GetChunk() *Chunk {
@@ -1061,7 +1206,7 @@ type ReadChunkResponse struct {
 
 func (x *ReadChunkResponse) Reset() {
 	*x = ReadChunkResponse{}
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1218,7 @@ func (x *ReadChunkResponse) String() string {
 func (*ReadChunkResponse) ProtoMessage() {}
 
 func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1231,7 @@ func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkResponse.ProtoReflect.Descriptor instead.
 func (*ReadChunkResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{12}
+	return file_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadChunkResponse) GetChecksumTable() []byte {
@@ -1130,7 +1275,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1287,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1300,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{13}
+	return file_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Referral) GetAddress() string {
@@ -1203,7 +1348,7 @@ type ConfirmChunksRequest struct {
 
 func (x *ConfirmChunksRequest) Reset() {
 	*x = ConfirmChunksRequest{}
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1360,7 @@ func (x *ConfirmChunksRequest) String() string {
 func (*ConfirmChunksRequest) ProtoMessage() {}
 
 func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1373,7 @@ func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{14}
+	return file_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmChunksRequest) GetChunks() []*Chunk {
@@ -1292,7 +1437,7 @@ type ConfirmChunksResponse struct {
 
 func (x *ConfirmChunksResponse) Reset() {
 	*x = ConfirmChunksResponse{}
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1449,7 @@ func (x *ConfirmChunksResponse) String() string {
 func (*ConfirmChunksResponse) ProtoMessage() {}
 
 func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1462,7 @@ func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{15}
+	return file_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmChunksResponse) GetLocations() []uint64 {
@@ -1360,7 +1505,7 @@ type HeldFragment struct {
 
 func (x *HeldFragment) Reset() {
 	*x = HeldFragment{}
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1517,7 @@ func (x *HeldFragment) String() string {
 func (*HeldFragment) ProtoMessage() {}
 
 func (x *HeldFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1530,7 @@ func (x *HeldFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFragment.ProtoReflect.Descriptor instead.
 func (*HeldFragment) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{16}
+	return file_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeldFragment) GetChunkIndex() uint32 {
@@ -1422,7 +1567,7 @@ type ReadFragmentRequest struct {
 
 func (x *ReadFragmentRequest) Reset() {
 	*x = ReadFragmentRequest{}
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1579,7 @@ func (x *ReadFragmentRequest) String() string {
 func (*ReadFragmentRequest) ProtoMessage() {}
 
 func (x *ReadFragmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1592,7 @@ func (x *ReadFragmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFragmentRequest.ProtoReflect.Descriptor instead.
 func (*ReadFragmentRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{17}
+	return file_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadFragmentRequest) GetChunk() *Chunk {
@@ -1496,7 +1641,7 @@ type RebuildFragmentsRequest struct {
 
 func (x *RebuildFragmentsRequest) Reset() {
 	*x = RebuildFragmentsRequest{}
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1653,7 @@ func (x *RebuildFragmentsRequest) String() string {
 func (*RebuildFragmentsRequest) ProtoMessage() {}
 
 func (x *RebuildFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1666,7 @@ func (x *RebuildFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*RebuildFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{18}
+	return file_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RebuildFragmentsRequest) GetChunk() *Chunk {
@@ -1556,7 +1701,7 @@ type DiscardChunksRequest struct {
 
 func (x *DiscardChunksRequest) Reset() {
 	*x = DiscardChunksRequest{}
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1713,7 @@ func (x *DiscardChunksRequest) String() string {
 func (*DiscardChunksRequest) ProtoMessage() {}
 
 func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1726,7 @@ func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardChunksRequest.ProtoReflect.Descriptor instead.
 func (*DiscardChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{19}
+	return file_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DiscardChunksRequest) GetLease() uint64 {
@@ -1617,7 +1762,7 @@ type ReplicateChunkRequest struct {
 
 func (x *ReplicateChunkRequest) Reset() {
 	*x = ReplicateChunkRequest{}
-	mi := &file_volume_proto_msgTypes[20]
+	mi := &file_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1774,7 @@ func (x *ReplicateChunkRequest) String() string {
 func (*ReplicateChunkRequest) ProtoMessage() {}
 
 func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[20]
+	mi := &file_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1787,7 @@ func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{20}
+	return file_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicateChunkRequest) GetChunk() *Chunk {
@@ -1683,7 +1828,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_volume_proto_msgTypes[21]
+	mi := &file_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1840,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[21]
+	mi := &file_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1853,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{21}
+	return file_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChunkBatch) GetChunks() []*Chunk {
@@ -1734,7 +1879,7 @@ type ReplicateBatchResponse struct {
 
 func (x *ReplicateBatchResponse) Reset() {
 	*x = ReplicateBatchResponse{}
-	mi := &file_volume_proto_msgTypes[22]
+	mi := &file_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1891,7 @@ func (x *ReplicateBatchResponse) String() string {
 func (*ReplicateBatchResponse) ProtoMessage() {}
 
 func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[22]
+	mi := &file_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1904,7 @@ func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{22}
+	return file_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicateBatchResponse) GetDurable() []bool {
@@ -1778,7 +1923,7 @@ type ReadBatchResponse struct {
 
 func (x *ReadBatchResponse) Reset() {
 	*x = ReadBatchResponse{}
-	mi := &file_volume_proto_msgTypes[23]
+	mi := &file_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1935,7 @@ func (x *ReadBatchResponse) String() string {
 func (*ReadBatchResponse) ProtoMessage() {}
 
 func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[23]
+	mi := &file_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1948,7 @@ func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{23}
+	return file_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadBatchResponse) GetContents() [][]byte {
@@ -1823,7 +1968,7 @@ type DeleteChunksRequest struct {
 
 func (x *DeleteChunksRequest) Reset() {
 	*x = DeleteChunksRequest{}
-	mi := &file_volume_proto_msgTypes[24]
+	mi := &file_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1980,7 @@ func (x *DeleteChunksRequest) String() string {
 func (*DeleteChunksRequest) ProtoMessage() {}
 
 func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[24]
+	mi := &file_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1993,7 @@ func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteChunksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{24}
+	return file_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeleteChunksRequest) GetTarget() DeletionTarget {
@@ -1873,13 +2018,14 @@ type StoreChunkRequest struct {
 	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`                                         // The only field of the messages after the first.
 	Fragment      uint32                 `protobuf:"varint,20,opt,name=fragment,proto3" json:"fragment,omitempty"`                               // With VOLUME_SCOPE_NODE: the data is this fragment of the chunk.
 	FragmentTable []byte                 `protobuf:"bytes,21,opt,name=fragment_table,json=fragmentTable,proto3" json:"fragment_table,omitempty"` // The checksums of a coded fragment.
+	Push          *PushOrder             `protobuf:"bytes,22,opt,name=push,proto3" json:"push,omitempty"`                                        // With VOLUME_SCOPE_SITE.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[25]
+	mi := &file_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2037,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[25]
+	mi := &file_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2050,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{25}
+	return file_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -1949,6 +2095,13 @@ func (x *StoreChunkRequest) GetFragmentTable() []byte {
 	return nil
 }
 
+func (x *StoreChunkRequest) GetPush() *PushOrder {
+	if x != nil {
+		return x.Push
+	}
+	return nil
+}
+
 type AcquireBandwidthRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Location           uint32                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"` // The far end of the link.
@@ -1963,7 +2116,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[26]
+	mi := &file_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2128,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[26]
+	mi := &file_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2141,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{26}
+	return file_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -2042,7 +2195,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[27]
+	mi := &file_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2207,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[27]
+	mi := &file_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2220,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{27}
+	return file_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -2110,7 +2263,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[28]
+	mi := &file_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2275,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[28]
+	mi := &file_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2288,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{28}
+	return file_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -2323,7 +2476,7 @@ type RebalanceRecord struct {
 
 func (x *RebalanceRecord) Reset() {
 	*x = RebalanceRecord{}
-	mi := &file_volume_proto_msgTypes[29]
+	mi := &file_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2488,7 @@ func (x *RebalanceRecord) String() string {
 func (*RebalanceRecord) ProtoMessage() {}
 
 func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[29]
+	mi := &file_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2501,7 @@ func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRecord.ProtoReflect.Descriptor instead.
 func (*RebalanceRecord) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{29}
+	return file_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RebalanceRecord) GetIncarnations() map[string]uint64 {
@@ -2372,7 +2525,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[30]
+	mi := &file_volume_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2537,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[30]
+	mi := &file_volume_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2550,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{30}
+	return file_volume_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -2442,7 +2595,7 @@ const file_volume_proto_rawDesc = "" +
 	"\fvolume.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x11maintenance.proto\x1a\vstamp.proto\"\x1d\n" +
 	"\aPadding\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x17\n" +
-	"\x15VolumeAcknowledgement\"\x95\x02\n" +
+	"\x15VolumeAcknowledgement\"\xbf\x02\n" +
 	"\x10SaveChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12+\n" +
@@ -2450,7 +2603,18 @@ const file_volume_proto_rawDesc = "" +
 	"\x13preferred_locations\x18\x04 \x01(\x04R\x12preferredLocations\x12\x1b\n" +
 	"\tsite_only\x18\x05 \x01(\bR\bsiteOnly\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x124\n" +
-	"\x17may_defer_off_site_copy\x18\x10 \x01(\bR\x13mayDeferOffSiteCopy\"z\n" +
+	"\x17may_defer_off_site_copy\x18\x10 \x01(\bR\x13mayDeferOffSiteCopy\x12(\n" +
+	"\x04push\x18\x11 \x01(\v2\x14.shotfs.v1.PushOrderR\x04push\"\x8e\x01\n" +
+	"\tPushOrder\x12\x14\n" +
+	"\x05sites\x18\x01 \x01(\x04R\x05sites\x12<\n" +
+	"\rtraffic_class\x18\x02 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\x12-\n" +
+	"\x12residency_revision\x18\x03 \x01(\x04R\x11residencyRevision\"\x9e\x01\n" +
+	"\x11OfferChunkRequest\x12&\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12*\n" +
+	"\x05order\x18\x03 \x01(\v2\x14.shotfs.v1.PushOrderR\x05order\x12\x1f\n" +
+	"\vsource_site\x18\x04 \x01(\rR\n" +
+	"sourceSite\"z\n" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x01(\x04R\tlocations\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\bR\x06queued\x12/\n" +
@@ -2474,12 +2638,13 @@ const file_volume_proto_rawDesc = "" +
 	"assemblyId\x121\n" +
 	"\x14interval_nanoseconds\x18\x04 \x01(\x03R\x13intervalNanoseconds\x12'\n" +
 	"\x0flagging_volumes\x18\x05 \x03(\tR\x0elaggingVolumes\x12)\n" +
-	"\x10excluded_volumes\x18\x06 \x03(\tR\x0fexcludedVolumes\"u\n" +
+	"\x10excluded_volumes\x18\x06 \x03(\tR\x0fexcludedVolumes\"\x9f\x01\n" +
 	"\x14AssembleChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1f\n" +
 	"\vassembly_id\x18\x03 \x01(\x06R\n" +
-	"assemblyId\"\xa4\x02\n" +
+	"assemblyId\x12(\n" +
+	"\x04push\x18\x11 \x01(\v2\x14.shotfs.v1.PushOrderR\x04push\"\xa4\x02\n" +
 	"\x0eFragmentHeader\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2581,14 +2746,15 @@ const file_volume_proto_rawDesc = "" +
 	"\bcontents\x18\x01 \x03(\fR\bcontents\"\x80\x01\n" +
 	"\x13DeleteChunksRequest\x121\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x19.shotfs.v1.DeletionTargetR\x06target\x126\n" +
-	"\tdeletions\x18\x02 \x03(\v2\x18.shotfs.v1.ChunkDeletionR\tdeletions\"\xd6\x01\n" +
+	"\tdeletions\x18\x02 \x03(\v2\x18.shotfs.v1.ChunkDeletionR\tdeletions\"\x80\x02\n" +
 	"\x11StoreChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12,\n" +
 	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bfragment\x18\x14 \x01(\rR\bfragment\x12%\n" +
-	"\x0efragment_table\x18\x15 \x01(\fR\rfragmentTable\"\xf8\x01\n" +
+	"\x0efragment_table\x18\x15 \x01(\fR\rfragmentTable\x12(\n" +
+	"\x04push\x18\x16 \x01(\v2\x14.shotfs.v1.PushOrderR\x04push\"\xf8\x01\n" +
 	"\x17AcquireBandwidthRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x18\n" +
 	"\ainbound\x18\x02 \x01(\bR\ainbound\x12\x1d\n" +
@@ -2657,7 +2823,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\xb7\r\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\x85\x0e\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12M\n" +
 	"\n" +
@@ -2677,7 +2843,9 @@ const file_volume_proto_rawDesc = "" +
 	"WriteStamp\x12\x1c.shotfs.v1.WriteStampRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
 	"\n" +
 	"StoreChunk\x12\x1c.shotfs.v1.StoreChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement(\x01\x12R\n" +
-	"\rAssembleChunk\x12\x1f.shotfs.v1.AssembleChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
+	"\rAssembleChunk\x12\x1f.shotfs.v1.AssembleChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12L\n" +
+	"\n" +
+	"OfferChunk\x12\x1c.shotfs.v1.OfferChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
 	"\fReadFragment\x12\x1e.shotfs.v1.ReadFragmentRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12X\n" +
 	"\x10RebuildFragments\x12\".shotfs.v1.RebuildFragmentsRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12L\n" +
 	"\rGetSetDigests\x12\x1c.shotfs.v1.SetDigestsRequest\x1a\x1d.shotfs.v1.SetDigestsResponse\x12@\n" +
@@ -2700,7 +2868,7 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),               // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                // 1: shotfs.v1.VolumeScope
@@ -2708,138 +2876,148 @@ var file_volume_proto_goTypes = []any{
 	(*Padding)(nil),                 // 3: shotfs.v1.Padding
 	(*VolumeAcknowledgement)(nil),   // 4: shotfs.v1.VolumeAcknowledgement
 	(*SaveChunkRequest)(nil),        // 5: shotfs.v1.SaveChunkRequest
-	(*SaveChunkResponse)(nil),       // 6: shotfs.v1.SaveChunkResponse
-	(*SaveStripeRequest)(nil),       // 7: shotfs.v1.SaveStripeRequest
-	(*SaveStripeResponse)(nil),      // 8: shotfs.v1.SaveStripeResponse
-	(*StripePlan)(nil),              // 9: shotfs.v1.StripePlan
-	(*AssembleChunkRequest)(nil),    // 10: shotfs.v1.AssembleChunkRequest
-	(*FragmentHeader)(nil),          // 11: shotfs.v1.FragmentHeader
-	(*FragmentResponse)(nil),        // 12: shotfs.v1.FragmentResponse
-	(*CloneChunkRequest)(nil),       // 13: shotfs.v1.CloneChunkRequest
-	(*ReadChunkRequest)(nil),        // 14: shotfs.v1.ReadChunkRequest
-	(*ReadChunkResponse)(nil),       // 15: shotfs.v1.ReadChunkResponse
-	(*Referral)(nil),                // 16: shotfs.v1.Referral
-	(*ConfirmChunksRequest)(nil),    // 17: shotfs.v1.ConfirmChunksRequest
-	(*ConfirmChunksResponse)(nil),   // 18: shotfs.v1.ConfirmChunksResponse
-	(*HeldFragment)(nil),            // 19: shotfs.v1.HeldFragment
-	(*ReadFragmentRequest)(nil),     // 20: shotfs.v1.ReadFragmentRequest
-	(*RebuildFragmentsRequest)(nil), // 21: shotfs.v1.RebuildFragmentsRequest
-	(*DiscardChunksRequest)(nil),    // 22: shotfs.v1.DiscardChunksRequest
-	(*ReplicateChunkRequest)(nil),   // 23: shotfs.v1.ReplicateChunkRequest
-	(*ChunkBatch)(nil),              // 24: shotfs.v1.ChunkBatch
-	(*ReplicateBatchResponse)(nil),  // 25: shotfs.v1.ReplicateBatchResponse
-	(*ReadBatchResponse)(nil),       // 26: shotfs.v1.ReadBatchResponse
-	(*DeleteChunksRequest)(nil),     // 27: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),       // 28: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil), // 29: shotfs.v1.AcquireBandwidthRequest
-	(*VolumeStatusRequest)(nil),     // 30: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),            // 31: shotfs.v1.VolumeStatus
-	(*RebalanceRecord)(nil),         // 32: shotfs.v1.RebalanceRecord
-	(*VolumeLinkStatus)(nil),        // 33: shotfs.v1.VolumeLinkStatus
-	nil,                             // 34: shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
-	nil,                             // 35: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	nil,                             // 36: shotfs.v1.RebalanceRecord.IncarnationsEntry
-	(*Chunk)(nil),                   // 37: shotfs.v1.Chunk
-	(*Error)(nil),                   // 38: shotfs.v1.Error
-	(*ChunkStamp)(nil),              // 39: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),           // 40: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                  // 41: shotfs.v1.NodeState
-	(*StoreProgress)(nil),           // 42: shotfs.v1.StoreProgress
-	(*ReadStampRequest)(nil),        // 43: shotfs.v1.ReadStampRequest
-	(*WriteStampRequest)(nil),       // 44: shotfs.v1.WriteStampRequest
-	(*SetDigestsRequest)(nil),       // 45: shotfs.v1.SetDigestsRequest
-	(*StoreStamp)(nil),              // 46: shotfs.v1.StoreStamp
-	(*SetDigestsResponse)(nil),      // 47: shotfs.v1.SetDigestsResponse
+	(*PushOrder)(nil),               // 6: shotfs.v1.PushOrder
+	(*OfferChunkRequest)(nil),       // 7: shotfs.v1.OfferChunkRequest
+	(*SaveChunkResponse)(nil),       // 8: shotfs.v1.SaveChunkResponse
+	(*SaveStripeRequest)(nil),       // 9: shotfs.v1.SaveStripeRequest
+	(*SaveStripeResponse)(nil),      // 10: shotfs.v1.SaveStripeResponse
+	(*StripePlan)(nil),              // 11: shotfs.v1.StripePlan
+	(*AssembleChunkRequest)(nil),    // 12: shotfs.v1.AssembleChunkRequest
+	(*FragmentHeader)(nil),          // 13: shotfs.v1.FragmentHeader
+	(*FragmentResponse)(nil),        // 14: shotfs.v1.FragmentResponse
+	(*CloneChunkRequest)(nil),       // 15: shotfs.v1.CloneChunkRequest
+	(*ReadChunkRequest)(nil),        // 16: shotfs.v1.ReadChunkRequest
+	(*ReadChunkResponse)(nil),       // 17: shotfs.v1.ReadChunkResponse
+	(*Referral)(nil),                // 18: shotfs.v1.Referral
+	(*ConfirmChunksRequest)(nil),    // 19: shotfs.v1.ConfirmChunksRequest
+	(*ConfirmChunksResponse)(nil),   // 20: shotfs.v1.ConfirmChunksResponse
+	(*HeldFragment)(nil),            // 21: shotfs.v1.HeldFragment
+	(*ReadFragmentRequest)(nil),     // 22: shotfs.v1.ReadFragmentRequest
+	(*RebuildFragmentsRequest)(nil), // 23: shotfs.v1.RebuildFragmentsRequest
+	(*DiscardChunksRequest)(nil),    // 24: shotfs.v1.DiscardChunksRequest
+	(*ReplicateChunkRequest)(nil),   // 25: shotfs.v1.ReplicateChunkRequest
+	(*ChunkBatch)(nil),              // 26: shotfs.v1.ChunkBatch
+	(*ReplicateBatchResponse)(nil),  // 27: shotfs.v1.ReplicateBatchResponse
+	(*ReadBatchResponse)(nil),       // 28: shotfs.v1.ReadBatchResponse
+	(*DeleteChunksRequest)(nil),     // 29: shotfs.v1.DeleteChunksRequest
+	(*StoreChunkRequest)(nil),       // 30: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil), // 31: shotfs.v1.AcquireBandwidthRequest
+	(*VolumeStatusRequest)(nil),     // 32: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),            // 33: shotfs.v1.VolumeStatus
+	(*RebalanceRecord)(nil),         // 34: shotfs.v1.RebalanceRecord
+	(*VolumeLinkStatus)(nil),        // 35: shotfs.v1.VolumeLinkStatus
+	nil,                             // 36: shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	nil,                             // 37: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	nil,                             // 38: shotfs.v1.RebalanceRecord.IncarnationsEntry
+	(*Chunk)(nil),                   // 39: shotfs.v1.Chunk
+	(*Error)(nil),                   // 40: shotfs.v1.Error
+	(*ChunkStamp)(nil),              // 41: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),           // 42: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                  // 43: shotfs.v1.NodeState
+	(*StoreProgress)(nil),           // 44: shotfs.v1.StoreProgress
+	(*ReadStampRequest)(nil),        // 45: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),       // 46: shotfs.v1.WriteStampRequest
+	(*SetDigestsRequest)(nil),       // 47: shotfs.v1.SetDigestsRequest
+	(*StoreStamp)(nil),              // 48: shotfs.v1.StoreStamp
+	(*SetDigestsResponse)(nil),      // 49: shotfs.v1.SetDigestsResponse
 }
 var file_volume_proto_depIdxs = []int32{
-	37, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	5,  // 1: shotfs.v1.SaveStripeRequest.header:type_name -> shotfs.v1.SaveChunkRequest
-	34, // 2: shotfs.v1.SaveStripeRequest.missed_fragment_by_node:type_name -> shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
-	9,  // 3: shotfs.v1.SaveStripeResponse.plan:type_name -> shotfs.v1.StripePlan
-	37, // 4: shotfs.v1.AssembleChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	37, // 5: shotfs.v1.FragmentHeader.chunk:type_name -> shotfs.v1.Chunk
-	38, // 6: shotfs.v1.FragmentResponse.error:type_name -> shotfs.v1.Error
-	37, // 7: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
-	5,  // 8: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
-	1,  // 9: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	37, // 10: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 11: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	1,  // 12: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	16, // 13: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	37, // 14: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 15: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	39, // 16: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
-	19, // 17: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
-	39, // 18: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
-	37, // 19: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 20: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	37, // 21: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
-	35, // 22: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	37, // 23: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 24: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	37, // 25: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 26: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	37, // 27: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
-	0,  // 28: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
-	2,  // 29: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	40, // 30: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	37, // 31: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	1,  // 32: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	0,  // 33: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	41, // 34: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	33, // 35: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	32, // 36: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
-	42, // 37: shotfs.v1.VolumeStatus.store_progress:type_name -> shotfs.v1.StoreProgress
-	36, // 38: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
-	5,  // 39: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	7,  // 40: shotfs.v1.Volume.SaveStripe:input_type -> shotfs.v1.SaveStripeRequest
-	13, // 41: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
-	14, // 42: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	17, // 43: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	22, // 44: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	30, // 45: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	23, // 46: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	24, // 47: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	5,  // 48: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
-	27, // 49: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	43, // 50: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	44, // 51: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	28, // 52: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	10, // 53: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
-	20, // 54: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
-	21, // 55: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
-	45, // 56: shotfs.v1.Volume.GetSetDigests:input_type -> shotfs.v1.SetDigestsRequest
-	24, // 57: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	24, // 58: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	29, // 59: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 60: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	6,  // 61: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	8,  // 62: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
-	6,  // 63: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
-	15, // 64: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	18, // 65: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 66: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	31, // 67: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 68: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	25, // 69: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	6,  // 70: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
-	4,  // 71: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	46, // 72: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
-	4,  // 73: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 74: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 75: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	15, // 76: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
-	4,  // 77: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
-	47, // 78: shotfs.v1.Volume.GetSetDigests:output_type -> shotfs.v1.SetDigestsResponse
-	26, // 79: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 80: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 81: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 82: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	61, // [61:83] is the sub-list for method output_type
-	39, // [39:61] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	39, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	6,  // 1: shotfs.v1.SaveChunkRequest.push:type_name -> shotfs.v1.PushOrder
+	0,  // 2: shotfs.v1.PushOrder.traffic_class:type_name -> shotfs.v1.TrafficClass
+	39, // 3: shotfs.v1.OfferChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	6,  // 4: shotfs.v1.OfferChunkRequest.order:type_name -> shotfs.v1.PushOrder
+	5,  // 5: shotfs.v1.SaveStripeRequest.header:type_name -> shotfs.v1.SaveChunkRequest
+	36, // 6: shotfs.v1.SaveStripeRequest.missed_fragment_by_node:type_name -> shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	11, // 7: shotfs.v1.SaveStripeResponse.plan:type_name -> shotfs.v1.StripePlan
+	39, // 8: shotfs.v1.AssembleChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	6,  // 9: shotfs.v1.AssembleChunkRequest.push:type_name -> shotfs.v1.PushOrder
+	39, // 10: shotfs.v1.FragmentHeader.chunk:type_name -> shotfs.v1.Chunk
+	40, // 11: shotfs.v1.FragmentResponse.error:type_name -> shotfs.v1.Error
+	39, // 12: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
+	5,  // 13: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
+	1,  // 14: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	39, // 15: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 16: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	1,  // 17: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	18, // 18: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
+	39, // 19: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 20: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	41, // 21: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	21, // 22: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
+	41, // 23: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
+	39, // 24: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 25: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	39, // 26: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
+	37, // 27: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	39, // 28: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 29: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	39, // 30: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 31: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	39, // 32: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	0,  // 33: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
+	2,  // 34: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
+	42, // 35: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	39, // 36: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	1,  // 37: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	6,  // 38: shotfs.v1.StoreChunkRequest.push:type_name -> shotfs.v1.PushOrder
+	0,  // 39: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	43, // 40: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	35, // 41: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	34, // 42: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
+	44, // 43: shotfs.v1.VolumeStatus.store_progress:type_name -> shotfs.v1.StoreProgress
+	38, // 44: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
+	5,  // 45: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	9,  // 46: shotfs.v1.Volume.SaveStripe:input_type -> shotfs.v1.SaveStripeRequest
+	15, // 47: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
+	16, // 48: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	19, // 49: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	24, // 50: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	32, // 51: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	25, // 52: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	26, // 53: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
+	5,  // 54: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
+	29, // 55: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	45, // 56: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	46, // 57: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	30, // 58: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	12, // 59: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
+	7,  // 60: shotfs.v1.Volume.OfferChunk:input_type -> shotfs.v1.OfferChunkRequest
+	22, // 61: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
+	23, // 62: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
+	47, // 63: shotfs.v1.Volume.GetSetDigests:input_type -> shotfs.v1.SetDigestsRequest
+	26, // 64: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	26, // 65: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	31, // 66: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 67: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	8,  // 68: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	10, // 69: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
+	8,  // 70: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
+	17, // 71: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	20, // 72: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 73: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	33, // 74: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 75: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	27, // 76: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	8,  // 77: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
+	4,  // 78: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	48, // 79: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 80: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 81: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 82: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 83: shotfs.v1.Volume.OfferChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	17, // 84: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
+	4,  // 85: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
+	49, // 86: shotfs.v1.Volume.GetSetDigests:output_type -> shotfs.v1.SetDigestsResponse
+	28, // 87: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 88: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 89: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 90: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	68, // [68:91] is the sub-list for method output_type
+	45, // [45:68] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }
@@ -2850,14 +3028,14 @@ func file_volume_proto_init() {
 	file_common_proto_init()
 	file_maintenance_proto_init()
 	file_stamp_proto_init()
-	file_volume_proto_msgTypes[28].OneofWrappers = []any{}
+	file_volume_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

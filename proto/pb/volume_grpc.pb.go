@@ -36,6 +36,7 @@ const (
 	Volume_WriteStamp_FullMethodName       = "/shotfs.v1.Volume/WriteStamp"
 	Volume_StoreChunk_FullMethodName       = "/shotfs.v1.Volume/StoreChunk"
 	Volume_AssembleChunk_FullMethodName    = "/shotfs.v1.Volume/AssembleChunk"
+	Volume_OfferChunk_FullMethodName       = "/shotfs.v1.Volume/OfferChunk"
 	Volume_ReadFragment_FullMethodName     = "/shotfs.v1.Volume/ReadFragment"
 	Volume_RebuildFragments_FullMethodName = "/shotfs.v1.Volume/RebuildFragments"
 	Volume_GetSetDigests_FullMethodName    = "/shotfs.v1.Volume/GetSetDigests"
@@ -78,6 +79,9 @@ type VolumeClient interface {
 	StoreChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement], error)
 	// AssembleChunk waits for the data fragments that volumes of the caller's site forward, and stores their chunk in the receiver's site.
 	AssembleChunk(ctx context.Context, in *AssembleChunkRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
+	// OfferChunk has the receiver fetch an uncommitted chunk into its cache, from cluster version 5. Until it
+	// returns, the caller serves the chunk to ReadChunk with VOLUME_SCOPE_NODE.
+	OfferChunk(ctx context.Context, in *OfferChunkRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// ReadFragment reads a durable fragment of the receiver.
 	ReadFragment(ctx context.Context, in *ReadFragmentRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error)
 	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
@@ -270,6 +274,16 @@ func (c *volumeClient) AssembleChunk(ctx context.Context, in *AssembleChunkReque
 	return out, nil
 }
 
+func (c *volumeClient) OfferChunk(ctx context.Context, in *OfferChunkRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VolumeAcknowledgement)
+	err := c.cc.Invoke(ctx, Volume_OfferChunk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeClient) ReadFragment(ctx context.Context, in *ReadFragmentRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[4], Volume_ReadFragment_FullMethodName, cOpts...)
@@ -382,6 +396,9 @@ type VolumeServer interface {
 	StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error
 	// AssembleChunk waits for the data fragments that volumes of the caller's site forward, and stores their chunk in the receiver's site.
 	AssembleChunk(context.Context, *AssembleChunkRequest) (*VolumeAcknowledgement, error)
+	// OfferChunk has the receiver fetch an uncommitted chunk into its cache, from cluster version 5. Until it
+	// returns, the caller serves the chunk to ReadChunk with VOLUME_SCOPE_NODE.
+	OfferChunk(context.Context, *OfferChunkRequest) (*VolumeAcknowledgement, error)
 	// ReadFragment reads a durable fragment of the receiver.
 	ReadFragment(*ReadFragmentRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error
 	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
@@ -450,6 +467,9 @@ func (UnimplementedVolumeServer) StoreChunk(grpc.ClientStreamingServer[StoreChun
 }
 func (UnimplementedVolumeServer) AssembleChunk(context.Context, *AssembleChunkRequest) (*VolumeAcknowledgement, error) {
 	return nil, status.Error(codes.Unimplemented, "method AssembleChunk not implemented")
+}
+func (UnimplementedVolumeServer) OfferChunk(context.Context, *OfferChunkRequest) (*VolumeAcknowledgement, error) {
+	return nil, status.Error(codes.Unimplemented, "method OfferChunk not implemented")
 }
 func (UnimplementedVolumeServer) ReadFragment(*ReadFragmentRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadFragment not implemented")
@@ -723,6 +743,24 @@ func _Volume_AssembleChunk_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Volume_OfferChunk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OfferChunkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).OfferChunk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_OfferChunk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).OfferChunk(ctx, req.(*OfferChunkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Volume_ReadFragment_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadFragmentRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -892,6 +930,10 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AssembleChunk",
 			Handler:    _Volume_AssembleChunk_Handler,
+		},
+		{
+			MethodName: "OfferChunk",
+			Handler:    _Volume_OfferChunk_Handler,
 		},
 		{
 			MethodName: "RebuildFragments",
