@@ -10,6 +10,8 @@ import (
 // It does not end when messages pass again, but when both sites have caught up, because a forwarded change waits for
 // both backlogs. Once it has lasted for core.OutageTimeout it is known, and a change that needs the peer fails without being sent.
 //
+// While the backlog shrinks, timeouts count from the peer's return instead, so a catch-up that ends within them fails no call.
+//
 // Overload must cost only time. So a silence below core.OutageTimeout ends without a catch-up if it
 // turns out that a leader was stalled or was being elected, and not that the links were cut.
 
@@ -24,6 +26,8 @@ const (
 	maxBacklogWithoutOutage = 256
 	// maxLastRoundDuration is the lag with which a catch-up ends, unless the lag has stopped shrinking.
 	maxLastRoundDuration = 3 * time.Second
+	// catchUpIdleTimeout is how long a backlog may stay the same and still count as shrinking. It covers a new bulk connection and one failed fetch.
+	catchUpIdleTimeout = 4 * time.Second
 )
 
 // peerOutage is the latest outage of a peer. Times are uptimes. The zero value is an outage that
@@ -33,6 +37,11 @@ type peerOutage struct {
 	startTime time.Duration
 	// downTime is when the peer was last unreachable, recovering or offline. returnTime also counts a shorter silence.
 	downTime, returnTime time.Duration
+	// failureTime is when changes last failed at once because the peer was down, or zero.
+	failureTime time.Duration
+	// shrinkTime is when the backlogs of both sites, whose sum is now backlogCount, last became smaller, or zero.
+	shrinkTime   time.Duration
+	backlogCount uint64
 	// A catch-up proceeds in rounds, each of which imports what accumulated during the previous one.
 	roundStartTime, previousRoundDuration time.Duration
 	// target is what either site had applied when the round began.
@@ -77,7 +86,10 @@ func (e *Engine) updateOutages() {
 				*outage = peerOutage{startTime: e.uptime - e.getTimeSinceContact(site), mayBeStall: true}
 			}
 			if isDown {
-				outage.downTime = e.uptime
+				outage.downTime, outage.shrinkTime = e.uptime, 0
+				if e.hasKnownOutage(site) {
+					outage.failureTime = e.uptime
+				}
 			}
 			outage.mayBeStall = outage.mayBeStall && e.isServing(site) && e.findOfflineEnd(site) == 0
 			outage.longestSilence = max(outage.longestSilence, e.getTimeSinceContact(site))
@@ -96,7 +108,34 @@ func (e *Engine) updateOutages() {
 		case e.countOutageBacklog(p, p.applied) == 0:
 			outage.hasPeerCaughtUp = true
 		}
+		if !isDown && !p.outage.hasEnded {
+			e.measureBacklog(p)
+		}
 	}
+}
+
+func (e *Engine) measureBacklog(p *peer) {
+	recordCount := e.countOutageBacklog(p, e.state.applied) + e.countOutageBacklog(p, p.applied)
+	if recordCount < p.outage.backlogCount {
+		p.outage.shrinkTime = e.uptime
+	}
+	p.outage.backlogCount = recordCount
+}
+
+// isBacklogShrinking reports whether the catch-up with site has made progress, or has begun, within catchUpIdleTimeout.
+func (e *Engine) isBacklogShrinking(site core.SiteID) bool {
+	outage := &e.peers[site].outage
+	progressTime := max(outage.shrinkTime, outage.failureTime)
+	return progressTime > 0 && e.uptime < progressTime+catchUpIdleTimeout && e.isServing(site) && e.findOfflineEnd(site) == 0 &&
+		e.getTimeSinceContact(site) < minOutageSilence
+}
+
+// getWaitedDuration returns the age of the outage of site from which a save counts its timeout.
+func (e *Engine) getWaitedDuration(site core.SiteID) time.Duration {
+	if e.isBacklogShrinking(site) {
+		return min(e.getOutageDuration(site), e.uptime-e.peers[site].outage.failureTime)
+	}
+	return e.getOutageDuration(site)
 }
 
 // countOutageBacklog returns how far applied, of this site or of p, is from the target. A restore can lower that.
@@ -131,12 +170,13 @@ func (e *Engine) hasKnownOutage(site core.SiteID) bool {
 func (e *Engine) isReturning(site core.SiteID) bool {
 	p := &e.peers[site]
 	return e.isServing(site) && (e.uptime < p.outage.returnTime+reconnectTimeout ||
+		p.outage.failureTime > 0 && e.uptime < p.outage.failureTime+core.OutageTimeout && e.isBacklogShrinking(site) ||
 		e.uptime < p.outage.downTime+core.OutageTimeout && e.countLargerBacklog(p) <= maxBacklogWithoutOutage)
 }
 
 // newUnreachableError explains why site cannot answer a request.
 func (e *Engine) newUnreachableError(site core.SiteID) error {
-	p, duration, name, ownName := &e.peers[site], e.getOutageDuration(site), e.getSiteName(site), e.getSiteName(e.Site)
+	p, duration, name, ownName := &e.peers[site], e.getWaitedDuration(site), e.getSiteName(site), e.getSiteName(e.Site)
 	switch {
 	case !e.isReachable(site):
 		return core.NewOutageError(duration, "site %s is unreachable from site %s", name, ownName)
@@ -165,7 +205,7 @@ func (e *Engine) isIsolated() bool {
 func (e *Engine) newIsolationError() error {
 	duration := noDeadline
 	for site := range e.state.members.without(e.Site).all() {
-		duration = min(duration, e.getOutageDuration(site))
+		duration = min(duration, e.getWaitedDuration(site))
 	}
 	return core.NewOutageError(duration, "no other site is reachable from site %s and caught up, so the change cannot be made durable", e.getSiteName(e.Site))
 }
