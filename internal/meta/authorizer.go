@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"path"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -104,7 +105,7 @@ func (a authorizer) checkMutation(mutation *pb.Mutation, operation operationInfo
 	if err := a.checkInodes(operation.inodes...); err != nil && (mutation.GetSetLock() == nil || !core.IsNotFound(err)) {
 		return err
 	}
-	return a.checkRestoredVersion(mutation)
+	return cmp.Or(a.checkRestoredVersion(mutation), a.checkSnapshotCreation(mutation.GetCreateSnapshot()))
 }
 
 // checkLease requires an active lease that was granted to the caller's certificate.

@@ -70,6 +70,10 @@ func classifyOperation(mutation *pb.Mutation) (operationClass, []uint64) {
 	case *pb.Mutation_RevertEntry:
 		link, source := operation.RevertEntry.GetLink(), operation.RevertEntry.GetSource()
 		return classWrite, []uint64{link.GetParent(), cmp.Or(source, link).GetParent(), operation.RevertEntry.GetInode()}
+	case *pb.Mutation_CreateSnapshot:
+		return classWrite, []uint64{operation.CreateSnapshot.GetDirectory()}
+	case *pb.Mutation_DeleteSnapshot:
+		return classWrite, []uint64{operation.DeleteSnapshot.GetDirectory()}
 	case *pb.Mutation_SetLock:
 		if operation.SetLock.GetLock().GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE && !operation.SetLock.GetTest() {
 			return classWrite, []uint64{operation.SetLock.GetInode()}

@@ -15,10 +15,15 @@ type queryExecutor struct {
 	authorizer
 
 	site core.SiteID
+	// snapshot is set while a query of a snapshot is answered.
+	snapshot *namespace.SnapshotView
 }
 
 func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
-	if err := e.checkQuery(query); err != nil {
+	if query.GetSnapshot() != 0 {
+		return e.executeSnapshotQuery(query)
+	}
+	if err := cmp.Or(e.checkQuery(query), e.checkNotExpired(query)); err != nil {
 		return nil, err
 	}
 	withChunks := !query.GetOmitChunks()
@@ -41,6 +46,12 @@ func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
 		return e.getPastInode(request.PastInode, withChunks)
 	case *pb.Query_PastAccess:
 		return &pb.Answer{}, e.view.CheckPastAccess(request.PastAccess, cmp.Or(e.identity.Subtree, "/"))
+	case *pb.Query_ListSnapshots:
+		return e.listSnapshots(request.ListSnapshots)
+	case *pb.Query_SnapshotsWithin:
+		return e.listSnapshotsWithin(request.SnapshotsWithin)
+	case *pb.Query_SnapshotUsage:
+		return e.getSnapshotUsage(request.SnapshotUsage)
 	case *pb.Query_GetPaths:
 		return e.listPaths(request.GetPaths)
 	case *pb.Query_Resolve:
@@ -51,6 +62,9 @@ func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
 }
 
 func (e queryExecutor) lookUp(parent uint64, name []byte, withChunks bool) (*pb.Inode, error) {
+	if e.snapshot != nil {
+		return e.snapshot.Lookup(core.InodeID(parent), name, withChunks)
+	}
 	if err := e.checkTraversal(parent, name); err != nil {
 		return nil, err
 	}
@@ -75,7 +89,7 @@ func (e queryExecutor) applyResidency(inode *pb.Inode) (core.LocationSet, error)
 	if err != nil || !slices.ContainsFunc(activePolicy.Rules(), (*policy.Rule).HasResidency) {
 		return core.AllLocations, err
 	}
-	allowed, err := e.view.GetAllowedLocations(core.InodeID(inode.GetId()))
+	allowed, err := e.getAllowedLocations(activePolicy, inode)
 	if !allowed.Contains(e.site.Location()) {
 		for _, chunk := range inode.GetVersion().GetChunks() {
 			chunk.InlineData = nil

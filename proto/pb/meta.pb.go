@@ -509,9 +509,13 @@ type Query struct {
 	//	*Query_NameHistory
 	//	*Query_PastInode
 	//	*Query_PastAccess
+	//	*Query_ListSnapshots
+	//	*Query_SnapshotsWithin
+	//	*Query_SnapshotUsage
 	Query          isQuery_Query `protobuf_oneof:"query"`
 	OmitChunks     bool          `protobuf:"varint,10,opt,name=omit_chunks,json=omitChunks,proto3" json:"omit_chunks,omitempty"`             // Versions come without their chunk lists.
 	AbridgesChunks bool          `protobuf:"varint,50,opt,name=abridges_chunks,json=abridgesChunks,proto3" json:"abridges_chunks,omitempty"` // An inode with thousands of chunks may come without them.
+	Snapshot       uint64        `protobuf:"varint,100,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                  // Unless zero, this snapshot answers a lookup, get_inode, list, get_paths or resolve.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -643,6 +647,33 @@ func (x *Query) GetPastAccess() *PastAccessQuery {
 	return nil
 }
 
+func (x *Query) GetListSnapshots() uint64 {
+	if x != nil {
+		if x, ok := x.Query.(*Query_ListSnapshots); ok {
+			return x.ListSnapshots
+		}
+	}
+	return 0
+}
+
+func (x *Query) GetSnapshotsWithin() *SnapshotsWithinQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Query_SnapshotsWithin); ok {
+			return x.SnapshotsWithin
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetSnapshotUsage() *SnapshotUsageQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Query_SnapshotUsage); ok {
+			return x.SnapshotUsage
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetOmitChunks() bool {
 	if x != nil {
 		return x.OmitChunks
@@ -655,6 +686,13 @@ func (x *Query) GetAbridgesChunks() bool {
 		return x.AbridgesChunks
 	}
 	return false
+}
+
+func (x *Query) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
 }
 
 type isQuery_Query interface {
@@ -701,6 +739,18 @@ type Query_PastAccess struct {
 	PastAccess *PastAccessQuery `protobuf:"bytes,25,opt,name=past_access,json=pastAccess,proto3,oneof"` // Only Answer.error
 }
 
+type Query_ListSnapshots struct {
+	ListSnapshots uint64 `protobuf:"varint,101,opt,name=list_snapshots,json=listSnapshots,proto3,oneof"` // Answer.snapshots
+}
+
+type Query_SnapshotsWithin struct {
+	SnapshotsWithin *SnapshotsWithinQuery `protobuf:"bytes,102,opt,name=snapshots_within,json=snapshotsWithin,proto3,oneof"` // Answer.snapshots, and in Answer.paths the directory of each
+}
+
+type Query_SnapshotUsage struct {
+	SnapshotUsage *SnapshotUsageQuery `protobuf:"bytes,103,opt,name=snapshot_usage,json=snapshotUsage,proto3,oneof"` // Answer.snapshot_usage
+}
+
 func (*Query_Lookup) isQuery_Query() {}
 
 func (*Query_GetInode) isQuery_Query() {}
@@ -720,6 +770,12 @@ func (*Query_NameHistory) isQuery_Query() {}
 func (*Query_PastInode) isQuery_Query() {}
 
 func (*Query_PastAccess) isQuery_Query() {}
+
+func (*Query_ListSnapshots) isQuery_Query() {}
+
+func (*Query_SnapshotsWithin) isQuery_Query() {}
+
+func (*Query_SnapshotUsage) isQuery_Query() {}
 
 type ListQuery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -910,6 +966,8 @@ type Answer struct {
 	HasSiteDurability bool             `protobuf:"varint,31,opt,name=has_site_durability,json=hasSiteDurability,proto3" json:"has_site_durability,omitempty"` // With has_hidden_paths: `durability: site` holds for every name.
 	NameHistory       *NameHistory     `protobuf:"bytes,20,opt,name=name_history,json=nameHistory,proto3" json:"name_history,omitempty"`
 	PastStatus        *PastInodeStatus `protobuf:"bytes,21,opt,name=past_status,json=pastStatus,proto3" json:"past_status,omitempty"`
+	Snapshots         []*Snapshot      `protobuf:"bytes,100,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	SnapshotUsage     *SnapshotUsage   `protobuf:"bytes,101,opt,name=snapshot_usage,json=snapshotUsage,proto3" json:"snapshot_usage,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1017,6 +1075,20 @@ func (x *Answer) GetNameHistory() *NameHistory {
 func (x *Answer) GetPastStatus() *PastInodeStatus {
 	if x != nil {
 		return x.PastStatus
+	}
+	return nil
+}
+
+func (x *Answer) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *Answer) GetSnapshotUsage() *SnapshotUsage {
+	if x != nil {
+		return x.SnapshotUsage
 	}
 	return nil
 }
@@ -2281,7 +2353,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\rhistory.proto\x1a\x0emutation.proto\x1a\vstamp.proto\"\r\n" +
+	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\rhistory.proto\x1a\x0emutation.proto\x1a\x0esnapshot.proto\x1a\vstamp.proto\"\r\n" +
 	"\vPingMessage\"\xf6\x01\n" +
 	"\x0fRelayedMutation\x12/\n" +
 	"\bmutation\x18\x01 \x01(\v2\x13.shotfs.v1.MutationR\bmutation\x12\x1f\n" +
@@ -2317,7 +2389,7 @@ const file_meta_proto_rawDesc = "" +
 	"\aoffline\x18\x10 \x01(\bR\aoffline\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xc3\x04\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\x9e\x06\n" +
 	"\x05Query\x12)\n" +
 	"\x06lookup\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkH\x00R\x06lookup\x12\x1d\n" +
 	"\tget_inode\x18\x02 \x01(\x04H\x00R\bgetInode\x12*\n" +
@@ -2330,11 +2402,15 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"past_inode\x18\x15 \x01(\v2\x19.shotfs.v1.PastInodeQueryH\x00R\tpastInode\x12=\n" +
 	"\vpast_access\x18\x19 \x01(\v2\x1a.shotfs.v1.PastAccessQueryH\x00R\n" +
-	"pastAccess\x12\x1f\n" +
+	"pastAccess\x12'\n" +
+	"\x0elist_snapshots\x18e \x01(\x04H\x00R\rlistSnapshots\x12L\n" +
+	"\x10snapshots_within\x18f \x01(\v2\x1f.shotfs.v1.SnapshotsWithinQueryH\x00R\x0fsnapshotsWithin\x12F\n" +
+	"\x0esnapshot_usage\x18g \x01(\v2\x1d.shotfs.v1.SnapshotUsageQueryH\x00R\rsnapshotUsage\x12\x1f\n" +
 	"\vomit_chunks\x18\n" +
 	" \x01(\bR\n" +
 	"omitChunks\x12'\n" +
-	"\x0fabridges_chunks\x182 \x01(\bR\x0eabridgesChunksB\a\n" +
+	"\x0fabridges_chunks\x182 \x01(\bR\x0eabridgesChunks\x12\x1a\n" +
+	"\bsnapshot\x18d \x01(\x04R\bsnapshotB\a\n" +
 	"\x05query\"\x87\x01\n" +
 	"\tListQuery\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
@@ -2347,7 +2423,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\fR\x05names\"L\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12&\n" +
-	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\"\xf5\x03\n" +
+	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\"\xe9\x04\n" +
 	"\x06Answer\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12&\n" +
 	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x123\n" +
@@ -2360,7 +2436,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x13has_site_durability\x18\x1f \x01(\bR\x11hasSiteDurability\x129\n" +
 	"\fname_history\x18\x14 \x01(\v2\x16.shotfs.v1.NameHistoryR\vnameHistory\x12;\n" +
 	"\vpast_status\x18\x15 \x01(\v2\x1a.shotfs.v1.PastInodeStatusR\n" +
-	"pastStatus\"\x8b\x02\n" +
+	"pastStatus\x121\n" +
+	"\tsnapshots\x18d \x03(\v2\x13.shotfs.v1.SnapshotR\tsnapshots\x12?\n" +
+	"\x0esnapshot_usage\x18e \x01(\v2\x18.shotfs.v1.SnapshotUsageR\rsnapshotUsage\"\x8b\x02\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\"\n" +
 	"\x04pins\x18\x02 \x03(\v2\x0e.shotfs.v1.PinR\x04pins\x12\x1d\n" +
@@ -2524,58 +2602,62 @@ func file_meta_proto_rawDescGZIP() []byte {
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_meta_proto_goTypes = []any{
-	(WatchEventType)(0),         // 0: shotfs.v1.WatchEventType
-	(ChunkStatus)(0),            // 1: shotfs.v1.ChunkStatus
-	(*PingMessage)(nil),         // 2: shotfs.v1.PingMessage
-	(*RelayedMutation)(nil),     // 3: shotfs.v1.RelayedMutation
-	(*ReadRequest)(nil),         // 4: shotfs.v1.ReadRequest
-	(*ReadResponse)(nil),        // 5: shotfs.v1.ReadResponse
-	(*SiteState)(nil),           // 6: shotfs.v1.SiteState
-	(*Query)(nil),               // 7: shotfs.v1.Query
-	(*ListQuery)(nil),           // 8: shotfs.v1.ListQuery
-	(*ResolveQuery)(nil),        // 9: shotfs.v1.ResolveQuery
-	(*DirectoryEntry)(nil),      // 10: shotfs.v1.DirectoryEntry
-	(*Answer)(nil),              // 11: shotfs.v1.Answer
-	(*RenewLeaseRequest)(nil),   // 12: shotfs.v1.RenewLeaseRequest
-	(*FailedSaveSummary)(nil),   // 13: shotfs.v1.FailedSaveSummary
-	(*RenewLeaseResponse)(nil),  // 14: shotfs.v1.RenewLeaseResponse
-	(*RelayLeasesRequest)(nil),  // 15: shotfs.v1.RelayLeasesRequest
-	(*RelayLeasesResponse)(nil), // 16: shotfs.v1.RelayLeasesResponse
-	(*SyncRequest)(nil),         // 17: shotfs.v1.SyncRequest
-	(*SyncResponse)(nil),        // 18: shotfs.v1.SyncResponse
-	(*WatchRequest)(nil),        // 19: shotfs.v1.WatchRequest
-	(*WatchEvent)(nil),          // 20: shotfs.v1.WatchEvent
-	(*WatchResponse)(nil),       // 21: shotfs.v1.WatchResponse
-	(*CheckChunksRequest)(nil),  // 22: shotfs.v1.CheckChunksRequest
-	(*CheckChunksResponse)(nil), // 23: shotfs.v1.CheckChunksResponse
-	(*MetaStatusRequest)(nil),   // 24: shotfs.v1.MetaStatusRequest
-	(*MetaStatus)(nil),          // 25: shotfs.v1.MetaStatus
-	(*PeerStatus)(nil),          // 26: shotfs.v1.PeerStatus
-	(*ArchiveStatus)(nil),       // 27: shotfs.v1.ArchiveStatus
-	nil,                         // 28: shotfs.v1.SiteState.NodeStatesEntry
-	nil,                         // 29: shotfs.v1.MetaStatus.StreamIdsEntry
-	(*Mutation)(nil),            // 30: shotfs.v1.Mutation
-	(*Error)(nil),               // 31: shotfs.v1.Error
-	(*PolicyDocument)(nil),      // 32: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),            // 33: shotfs.v1.SiteInfo
-	(*Link)(nil),                // 34: shotfs.v1.Link
-	(*NameHistoryQuery)(nil),    // 35: shotfs.v1.NameHistoryQuery
-	(*PastInodeQuery)(nil),      // 36: shotfs.v1.PastInodeQuery
-	(*PastAccessQuery)(nil),     // 37: shotfs.v1.PastAccessQuery
-	(*Inode)(nil),               // 38: shotfs.v1.Inode
-	(*Version)(nil),             // 39: shotfs.v1.Version
-	(*NameHistory)(nil),         // 40: shotfs.v1.NameHistory
-	(*PastInodeStatus)(nil),     // 41: shotfs.v1.PastInodeStatus
-	(*Pin)(nil),                 // 42: shotfs.v1.Pin
-	(*GrantLease)(nil),          // 43: shotfs.v1.GrantLease
-	(*MutationResult)(nil),      // 44: shotfs.v1.MutationResult
-	(*FollowedSymlink)(nil),     // 45: shotfs.v1.FollowedSymlink
-	(FileType)(0),               // 46: shotfs.v1.FileType
-	(*ChunkStamp)(nil),          // 47: shotfs.v1.ChunkStamp
-	(*StoreStamp)(nil),          // 48: shotfs.v1.StoreStamp
-	(*StampStatus)(nil),         // 49: shotfs.v1.StampStatus
-	(*OfflineState)(nil),        // 50: shotfs.v1.OfflineState
-	(NodeState)(0),              // 51: shotfs.v1.NodeState
+	(WatchEventType)(0),          // 0: shotfs.v1.WatchEventType
+	(ChunkStatus)(0),             // 1: shotfs.v1.ChunkStatus
+	(*PingMessage)(nil),          // 2: shotfs.v1.PingMessage
+	(*RelayedMutation)(nil),      // 3: shotfs.v1.RelayedMutation
+	(*ReadRequest)(nil),          // 4: shotfs.v1.ReadRequest
+	(*ReadResponse)(nil),         // 5: shotfs.v1.ReadResponse
+	(*SiteState)(nil),            // 6: shotfs.v1.SiteState
+	(*Query)(nil),                // 7: shotfs.v1.Query
+	(*ListQuery)(nil),            // 8: shotfs.v1.ListQuery
+	(*ResolveQuery)(nil),         // 9: shotfs.v1.ResolveQuery
+	(*DirectoryEntry)(nil),       // 10: shotfs.v1.DirectoryEntry
+	(*Answer)(nil),               // 11: shotfs.v1.Answer
+	(*RenewLeaseRequest)(nil),    // 12: shotfs.v1.RenewLeaseRequest
+	(*FailedSaveSummary)(nil),    // 13: shotfs.v1.FailedSaveSummary
+	(*RenewLeaseResponse)(nil),   // 14: shotfs.v1.RenewLeaseResponse
+	(*RelayLeasesRequest)(nil),   // 15: shotfs.v1.RelayLeasesRequest
+	(*RelayLeasesResponse)(nil),  // 16: shotfs.v1.RelayLeasesResponse
+	(*SyncRequest)(nil),          // 17: shotfs.v1.SyncRequest
+	(*SyncResponse)(nil),         // 18: shotfs.v1.SyncResponse
+	(*WatchRequest)(nil),         // 19: shotfs.v1.WatchRequest
+	(*WatchEvent)(nil),           // 20: shotfs.v1.WatchEvent
+	(*WatchResponse)(nil),        // 21: shotfs.v1.WatchResponse
+	(*CheckChunksRequest)(nil),   // 22: shotfs.v1.CheckChunksRequest
+	(*CheckChunksResponse)(nil),  // 23: shotfs.v1.CheckChunksResponse
+	(*MetaStatusRequest)(nil),    // 24: shotfs.v1.MetaStatusRequest
+	(*MetaStatus)(nil),           // 25: shotfs.v1.MetaStatus
+	(*PeerStatus)(nil),           // 26: shotfs.v1.PeerStatus
+	(*ArchiveStatus)(nil),        // 27: shotfs.v1.ArchiveStatus
+	nil,                          // 28: shotfs.v1.SiteState.NodeStatesEntry
+	nil,                          // 29: shotfs.v1.MetaStatus.StreamIdsEntry
+	(*Mutation)(nil),             // 30: shotfs.v1.Mutation
+	(*Error)(nil),                // 31: shotfs.v1.Error
+	(*PolicyDocument)(nil),       // 32: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),             // 33: shotfs.v1.SiteInfo
+	(*Link)(nil),                 // 34: shotfs.v1.Link
+	(*NameHistoryQuery)(nil),     // 35: shotfs.v1.NameHistoryQuery
+	(*PastInodeQuery)(nil),       // 36: shotfs.v1.PastInodeQuery
+	(*PastAccessQuery)(nil),      // 37: shotfs.v1.PastAccessQuery
+	(*SnapshotsWithinQuery)(nil), // 38: shotfs.v1.SnapshotsWithinQuery
+	(*SnapshotUsageQuery)(nil),   // 39: shotfs.v1.SnapshotUsageQuery
+	(*Inode)(nil),                // 40: shotfs.v1.Inode
+	(*Version)(nil),              // 41: shotfs.v1.Version
+	(*NameHistory)(nil),          // 42: shotfs.v1.NameHistory
+	(*PastInodeStatus)(nil),      // 43: shotfs.v1.PastInodeStatus
+	(*Snapshot)(nil),             // 44: shotfs.v1.Snapshot
+	(*SnapshotUsage)(nil),        // 45: shotfs.v1.SnapshotUsage
+	(*Pin)(nil),                  // 46: shotfs.v1.Pin
+	(*GrantLease)(nil),           // 47: shotfs.v1.GrantLease
+	(*MutationResult)(nil),       // 48: shotfs.v1.MutationResult
+	(*FollowedSymlink)(nil),      // 49: shotfs.v1.FollowedSymlink
+	(FileType)(0),                // 50: shotfs.v1.FileType
+	(*ChunkStamp)(nil),           // 51: shotfs.v1.ChunkStamp
+	(*StoreStamp)(nil),           // 52: shotfs.v1.StoreStamp
+	(*StampStatus)(nil),          // 53: shotfs.v1.StampStatus
+	(*OfflineState)(nil),         // 54: shotfs.v1.OfflineState
+	(NodeState)(0),               // 55: shotfs.v1.NodeState
 }
 var file_meta_proto_depIdxs = []int32{
 	30, // 0: shotfs.v1.RelayedMutation.mutation:type_name -> shotfs.v1.Mutation
@@ -2593,59 +2675,63 @@ var file_meta_proto_depIdxs = []int32{
 	35, // 12: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
 	36, // 13: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
 	37, // 14: shotfs.v1.Query.past_access:type_name -> shotfs.v1.PastAccessQuery
-	38, // 15: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
-	31, // 16: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
-	38, // 17: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
-	10, // 18: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
-	39, // 19: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
-	40, // 20: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
-	41, // 21: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
-	42, // 22: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
-	13, // 23: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	12, // 24: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
-	43, // 25: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
-	14, // 26: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
-	44, // 27: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
-	45, // 28: shotfs.v1.WatchRequest.symlinks:type_name -> shotfs.v1.FollowedSymlink
-	0,  // 29: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	46, // 30: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
-	20, // 31: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	47, // 32: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	48, // 33: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
-	1,  // 34: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
-	26, // 35: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	6,  // 36: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	13, // 37: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	49, // 38: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
-	29, // 39: shotfs.v1.MetaStatus.stream_ids:type_name -> shotfs.v1.MetaStatus.StreamIdsEntry
-	27, // 40: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
-	50, // 41: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
-	51, // 42: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	4,  // 43: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	30, // 44: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	3,  // 45: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
-	2,  // 46: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
-	12, // 47: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	15, // 48: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	17, // 49: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	19, // 50: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	22, // 51: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	24, // 52: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	5,  // 53: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	44, // 54: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	44, // 55: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
-	2,  // 56: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
-	14, // 57: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	16, // 58: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	18, // 59: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	21, // 60: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	23, // 61: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	25, // 62: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	53, // [53:63] is the sub-list for method output_type
-	43, // [43:53] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	38, // 15: shotfs.v1.Query.snapshots_within:type_name -> shotfs.v1.SnapshotsWithinQuery
+	39, // 16: shotfs.v1.Query.snapshot_usage:type_name -> shotfs.v1.SnapshotUsageQuery
+	40, // 17: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
+	31, // 18: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
+	40, // 19: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
+	10, // 20: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
+	41, // 21: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
+	42, // 22: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
+	43, // 23: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
+	44, // 24: shotfs.v1.Answer.snapshots:type_name -> shotfs.v1.Snapshot
+	45, // 25: shotfs.v1.Answer.snapshot_usage:type_name -> shotfs.v1.SnapshotUsage
+	46, // 26: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
+	13, // 27: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	12, // 28: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
+	47, // 29: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
+	14, // 30: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
+	48, // 31: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
+	49, // 32: shotfs.v1.WatchRequest.symlinks:type_name -> shotfs.v1.FollowedSymlink
+	0,  // 33: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
+	50, // 34: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	20, // 35: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
+	51, // 36: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	52, // 37: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
+	1,  // 38: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
+	26, // 39: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	6,  // 40: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	13, // 41: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	53, // 42: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
+	29, // 43: shotfs.v1.MetaStatus.stream_ids:type_name -> shotfs.v1.MetaStatus.StreamIdsEntry
+	27, // 44: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
+	54, // 45: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
+	55, // 46: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	4,  // 47: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	30, // 48: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	3,  // 49: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
+	2,  // 50: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
+	12, // 51: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	15, // 52: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	17, // 53: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	19, // 54: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	22, // 55: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	24, // 56: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	5,  // 57: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	48, // 58: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	48, // 59: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
+	2,  // 60: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
+	14, // 61: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	16, // 62: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	18, // 63: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	21, // 64: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	23, // 65: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	25, // 66: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	57, // [57:67] is the sub-list for method output_type
+	47, // [47:57] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2656,6 +2742,7 @@ func file_meta_proto_init() {
 	file_common_proto_init()
 	file_history_proto_init()
 	file_mutation_proto_init()
+	file_snapshot_proto_init()
 	file_stamp_proto_init()
 	file_meta_proto_msgTypes[5].OneofWrappers = []any{
 		(*Query_Lookup)(nil),
@@ -2668,6 +2755,9 @@ func file_meta_proto_init() {
 		(*Query_NameHistory)(nil),
 		(*Query_PastInode)(nil),
 		(*Query_PastAccess)(nil),
+		(*Query_ListSnapshots)(nil),
+		(*Query_SnapshotsWithin)(nil),
+		(*Query_SnapshotUsage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -240,6 +240,10 @@ type Mutation struct {
 	//	*Mutation_BeginOfflineMode
 	//	*Mutation_AddDeferredCopies
 	//	*Mutation_EndOfflineMode
+	//	*Mutation_CreateSnapshot
+	//	*Mutation_DeleteSnapshot
+	//	*Mutation_FinishSnapshot
+	//	*Mutation_ReviewPreserved
 	Operation     isMutation_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -632,6 +636,42 @@ func (x *Mutation) GetEndOfflineMode() *EndOfflineMode {
 	return nil
 }
 
+func (x *Mutation) GetCreateSnapshot() *CreateSnapshot {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_CreateSnapshot); ok {
+			return x.CreateSnapshot
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetDeleteSnapshot() *DeleteSnapshot {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_DeleteSnapshot); ok {
+			return x.DeleteSnapshot
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetFinishSnapshot() *FinishSnapshot {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_FinishSnapshot); ok {
+			return x.FinishSnapshot
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetReviewPreserved() *ReviewPreserved {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_ReviewPreserved); ok {
+			return x.ReviewPreserved
+		}
+	}
+	return nil
+}
+
 type isMutation_Operation interface {
 	isMutation_Operation()
 }
@@ -777,6 +817,22 @@ type Mutation_EndOfflineMode struct {
 	EndOfflineMode *EndOfflineMode `protobuf:"bytes,72,opt,name=end_offline_mode,json=endOfflineMode,proto3,oneof"`
 }
 
+type Mutation_CreateSnapshot struct {
+	CreateSnapshot *CreateSnapshot `protobuf:"bytes,100,opt,name=create_snapshot,json=createSnapshot,proto3,oneof"`
+}
+
+type Mutation_DeleteSnapshot struct {
+	DeleteSnapshot *DeleteSnapshot `protobuf:"bytes,101,opt,name=delete_snapshot,json=deleteSnapshot,proto3,oneof"`
+}
+
+type Mutation_FinishSnapshot struct {
+	FinishSnapshot *FinishSnapshot `protobuf:"bytes,102,opt,name=finish_snapshot,json=finishSnapshot,proto3,oneof"`
+}
+
+type Mutation_ReviewPreserved struct {
+	ReviewPreserved *ReviewPreserved `protobuf:"bytes,103,opt,name=review_preserved,json=reviewPreserved,proto3,oneof"`
+}
+
 func (*Mutation_CommitFile) isMutation_Operation() {}
 
 func (*Mutation_CreateInode) isMutation_Operation() {}
@@ -846,6 +902,14 @@ func (*Mutation_BeginOfflineMode) isMutation_Operation() {}
 func (*Mutation_AddDeferredCopies) isMutation_Operation() {}
 
 func (*Mutation_EndOfflineMode) isMutation_Operation() {}
+
+func (*Mutation_CreateSnapshot) isMutation_Operation() {}
+
+func (*Mutation_DeleteSnapshot) isMutation_Operation() {}
+
+func (*Mutation_FinishSnapshot) isMutation_Operation() {}
+
+func (*Mutation_ReviewPreserved) isMutation_Operation() {}
 
 type MutationResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3492,11 +3556,11 @@ var File_mutation_proto protoreflect.FileDescriptor
 
 const file_mutation_proto_rawDesc = "" +
 	"\n" +
-	"\x0emutation.proto\x12\tshotfs.v1\x1a\fcommon.proto\"f\n" +
+	"\x0emutation.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0esnapshot.proto\"f\n" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\x8f\x13\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xaa\x15\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -3545,7 +3609,11 @@ const file_mutation_proto_rawDesc = "" +
 	"\x14expire_save_outcomes\x18< \x01(\v2\x1d.shotfs.v1.ExpireSaveOutcomesH\x00R\x12expireSaveOutcomes\x12K\n" +
 	"\x12begin_offline_mode\x18F \x01(\v2\x1b.shotfs.v1.BeginOfflineModeH\x00R\x10beginOfflineMode\x12N\n" +
 	"\x13add_deferred_copies\x18G \x01(\v2\x1c.shotfs.v1.AddDeferredCopiesH\x00R\x11addDeferredCopies\x12E\n" +
-	"\x10end_offline_mode\x18H \x01(\v2\x19.shotfs.v1.EndOfflineModeH\x00R\x0eendOfflineModeB\v\n" +
+	"\x10end_offline_mode\x18H \x01(\v2\x19.shotfs.v1.EndOfflineModeH\x00R\x0eendOfflineMode\x12D\n" +
+	"\x0fcreate_snapshot\x18d \x01(\v2\x19.shotfs.v1.CreateSnapshotH\x00R\x0ecreateSnapshot\x12D\n" +
+	"\x0fdelete_snapshot\x18e \x01(\v2\x19.shotfs.v1.DeleteSnapshotH\x00R\x0edeleteSnapshot\x12D\n" +
+	"\x0ffinish_snapshot\x18f \x01(\v2\x19.shotfs.v1.FinishSnapshotH\x00R\x0efinishSnapshot\x12G\n" +
+	"\x10review_preserved\x18g \x01(\v2\x1a.shotfs.v1.ReviewPreservedH\x00R\x0freviewPreservedB\v\n" +
 	"\toperation\"\xc3\x02\n" +
 	"\x0eMutationResult\x12&\n" +
 	"\x05inode\x18\x01 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x12%\n" +
@@ -3833,16 +3901,20 @@ var file_mutation_proto_goTypes = []any{
 	nil,                          // 47: shotfs.v1.AcknowledgeDeletions.CursorsEntry
 	nil,                          // 48: shotfs.v1.SetLocalValue.ValuesEntry
 	(*Credentials)(nil),          // 49: shotfs.v1.Credentials
-	(*Inode)(nil),                // 50: shotfs.v1.Inode
-	(*Lock)(nil),                 // 51: shotfs.v1.Lock
-	(*Link)(nil),                 // 52: shotfs.v1.Link
-	(*Version)(nil),              // 53: shotfs.v1.Version
-	(*Chunk)(nil),                // 54: shotfs.v1.Chunk
-	(*Xattr)(nil),                // 55: shotfs.v1.Xattr
-	(FileType)(0),                // 56: shotfs.v1.FileType
-	(NodeState)(0),               // 57: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 58: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 59: shotfs.v1.Pin
+	(*CreateSnapshot)(nil),       // 50: shotfs.v1.CreateSnapshot
+	(*DeleteSnapshot)(nil),       // 51: shotfs.v1.DeleteSnapshot
+	(*FinishSnapshot)(nil),       // 52: shotfs.v1.FinishSnapshot
+	(*ReviewPreserved)(nil),      // 53: shotfs.v1.ReviewPreserved
+	(*Inode)(nil),                // 54: shotfs.v1.Inode
+	(*Lock)(nil),                 // 55: shotfs.v1.Lock
+	(*Link)(nil),                 // 56: shotfs.v1.Link
+	(*Version)(nil),              // 57: shotfs.v1.Version
+	(*Chunk)(nil),                // 58: shotfs.v1.Chunk
+	(*Xattr)(nil),                // 59: shotfs.v1.Xattr
+	(FileType)(0),                // 60: shotfs.v1.FileType
+	(NodeState)(0),               // 61: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 62: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 63: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
@@ -3882,57 +3954,61 @@ var file_mutation_proto_depIdxs = []int32{
 	43, // 34: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
 	45, // 35: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
 	44, // 36: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
-	50, // 37: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	27, // 38: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	51, // 39: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	52, // 40: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 41: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	53, // 42: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	11, // 43: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	11, // 44: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	8,  // 45: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	2,  // 46: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	9,  // 47: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	8,  // 48: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	7,  // 49: shotfs.v1.CommitFile.writers:type_name -> shotfs.v1.Writer
-	6,  // 50: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
-	54, // 51: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
-	49, // 52: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
-	52, // 53: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	55, // 54: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 55: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	52, // 56: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	56, // 57: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	11, // 58: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	12, // 59: shotfs.v1.CreateEntries.inodes:type_name -> shotfs.v1.CreateInode
-	5,  // 60: shotfs.v1.CreateEntries.files:type_name -> shotfs.v1.CommitFile
-	20, // 61: shotfs.v1.CreateEntries.attributes:type_name -> shotfs.v1.SetAttributes
-	52, // 62: shotfs.v1.StagedTree.link:type_name -> shotfs.v1.Link
-	14, // 63: shotfs.v1.PublishTree.tree:type_name -> shotfs.v1.StagedTree
-	52, // 64: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	52, // 65: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	52, // 66: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	52, // 67: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	52, // 68: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	11, // 69: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	51, // 70: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	52, // 71: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	52, // 72: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	52, // 73: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	11, // 74: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	57, // 75: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	58, // 76: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	36, // 77: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	36, // 78: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	59, // 79: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	47, // 80: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	48, // 81: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	46, // 82: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	50, // 37: shotfs.v1.Mutation.create_snapshot:type_name -> shotfs.v1.CreateSnapshot
+	51, // 38: shotfs.v1.Mutation.delete_snapshot:type_name -> shotfs.v1.DeleteSnapshot
+	52, // 39: shotfs.v1.Mutation.finish_snapshot:type_name -> shotfs.v1.FinishSnapshot
+	53, // 40: shotfs.v1.Mutation.review_preserved:type_name -> shotfs.v1.ReviewPreserved
+	54, // 41: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	27, // 42: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	55, // 43: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	56, // 44: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 45: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	57, // 46: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	11, // 47: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	11, // 48: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	8,  // 49: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	2,  // 50: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
+	9,  // 51: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	8,  // 52: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	7,  // 53: shotfs.v1.CommitFile.writers:type_name -> shotfs.v1.Writer
+	6,  // 54: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
+	58, // 55: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
+	49, // 56: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
+	56, // 57: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	59, // 58: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 59: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	56, // 60: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	60, // 61: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	11, // 62: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	12, // 63: shotfs.v1.CreateEntries.inodes:type_name -> shotfs.v1.CreateInode
+	5,  // 64: shotfs.v1.CreateEntries.files:type_name -> shotfs.v1.CommitFile
+	20, // 65: shotfs.v1.CreateEntries.attributes:type_name -> shotfs.v1.SetAttributes
+	56, // 66: shotfs.v1.StagedTree.link:type_name -> shotfs.v1.Link
+	14, // 67: shotfs.v1.PublishTree.tree:type_name -> shotfs.v1.StagedTree
+	56, // 68: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	56, // 69: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	56, // 70: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	56, // 71: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	56, // 72: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	11, // 73: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	55, // 74: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	56, // 75: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	56, // 76: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	56, // 77: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	11, // 78: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	61, // 79: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	62, // 80: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	36, // 81: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	36, // 82: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	63, // 83: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	47, // 84: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	48, // 85: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	46, // 86: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -3941,6 +4017,7 @@ func file_mutation_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_snapshot_proto_init()
 	file_mutation_proto_msgTypes[1].OneofWrappers = []any{
 		(*Mutation_CommitFile)(nil),
 		(*Mutation_CreateInode)(nil),
@@ -3977,6 +4054,10 @@ func file_mutation_proto_init() {
 		(*Mutation_BeginOfflineMode)(nil),
 		(*Mutation_AddDeferredCopies)(nil),
 		(*Mutation_EndOfflineMode)(nil),
+		(*Mutation_CreateSnapshot)(nil),
+		(*Mutation_DeleteSnapshot)(nil),
+		(*Mutation_FinishSnapshot)(nil),
+		(*Mutation_ReviewPreserved)(nil),
 	}
 	file_mutation_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}

@@ -1272,6 +1272,7 @@ type Effect struct {
 	//	*Effect_SetStaging
 	//	*Effect_SettleDeparture
 	//	*Effect_RaiseSaveHorizon
+	//	*Effect_Snapshot
 	Change isEffect_Change `protobuf_oneof:"change"`
 	// For remove_link and set_attributes: when the change's history entry expires, if it is the first of its inode.
 	HistoryExpiryTime int64 `protobuf:"varint,40,opt,name=history_expiry_time,json=historyExpiryTime,proto3" json:"history_expiry_time,omitempty"`
@@ -1585,6 +1586,15 @@ func (x *Effect) GetRaiseSaveHorizon() int64 {
 	return 0
 }
 
+func (x *Effect) GetSnapshot() *SnapshotEffect {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_Snapshot); ok {
+			return x.Snapshot
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetHistoryExpiryTime() int64 {
 	if x != nil {
 		return x.HistoryExpiryTime
@@ -1719,6 +1729,10 @@ type Effect_RaiseSaveHorizon struct {
 	RaiseSaveHorizon int64 `protobuf:"varint,30,opt,name=raise_save_horizon,json=raiseSaveHorizon,proto3,oneof"` // Outcomes with a lower SaveId.time are removed.
 }
 
+type Effect_Snapshot struct {
+	Snapshot *SnapshotEffect `protobuf:"bytes,100,opt,name=snapshot,proto3,oneof"`
+}
+
 func (*Effect_Create) isEffect_Change() {}
 
 func (*Effect_SetAttributes) isEffect_Change() {}
@@ -1776,6 +1790,8 @@ func (*Effect_SetStaging) isEffect_Change() {}
 func (*Effect_SettleDeparture) isEffect_Change() {}
 
 func (*Effect_RaiseSaveHorizon) isEffect_Change() {}
+
+func (*Effect_Snapshot) isEffect_Change() {}
 
 // StagingEffect changes a directory that has no entry yet.
 type StagingEffect struct {
@@ -2614,7 +2630,7 @@ var File_record_proto protoreflect.FileDescriptor
 const file_record_proto_rawDesc = "" +
 	"\n" +
 	"\frecord.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\x1a\x0emutation.proto\"\xdf\x04\n" +
+	"meta.proto\x1a\x0emutation.proto\x1a\x0esnapshot.proto\"\xdf\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12;\n" +
@@ -2698,7 +2714,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\xe8\r\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\xa1\x0e\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2739,7 +2755,8 @@ const file_record_proto_rawDesc = "" +
 	"\vset_staging\x18n \x01(\v2\x18.shotfs.v1.StagingEffectH\x00R\n" +
 	"setStaging\x12A\n" +
 	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12.\n" +
-	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizon\x12.\n" +
+	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizon\x127\n" +
+	"\bsnapshot\x18d \x01(\v2\x19.shotfs.v1.SnapshotEffectH\x00R\bsnapshot\x12.\n" +
 	"\x13history_expiry_time\x18( \x01(\x03R\x11historyExpiryTime\x12,\n" +
 	"\x12has_foreign_parent\x18) \x01(\bR\x10hasForeignParentB\b\n" +
 	"\x06change\"k\n" +
@@ -2871,13 +2888,14 @@ var file_record_proto_goTypes = []any{
 	(*SetNodeState)(nil),      // 40: shotfs.v1.SetNodeState
 	(*AddSite)(nil),           // 41: shotfs.v1.AddSite
 	(*SetPrefetchPins)(nil),   // 42: shotfs.v1.SetPrefetchPins
-	(*Version)(nil),           // 43: shotfs.v1.Version
-	(*Chunk)(nil),             // 44: shotfs.v1.Chunk
-	(*Lock)(nil),              // 45: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 46: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 47: shotfs.v1.RequestId
-	(*SaveId)(nil),            // 48: shotfs.v1.SaveId
-	(*Error)(nil),             // 49: shotfs.v1.Error
+	(*SnapshotEffect)(nil),    // 43: shotfs.v1.SnapshotEffect
+	(*Version)(nil),           // 44: shotfs.v1.Version
+	(*Chunk)(nil),             // 45: shotfs.v1.Chunk
+	(*Lock)(nil),              // 46: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 47: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 48: shotfs.v1.RequestId
+	(*SaveId)(nil),            // 49: shotfs.v1.SaveId
+	(*Error)(nil),             // 50: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
@@ -2929,27 +2947,28 @@ var file_record_proto_depIdxs = []int32{
 	22, // 46: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
 	16, // 47: shotfs.v1.Effect.set_staging:type_name -> shotfs.v1.StagingEffect
 	23, // 48: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
-	35, // 49: shotfs.v1.StagingEffect.link:type_name -> shotfs.v1.Link
-	36, // 50: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	43, // 51: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	44, // 52: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	0,  // 53: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
-	35, // 54: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	45, // 55: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	46, // 56: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	31, // 57: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	47, // 58: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	28, // 59: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	48, // 60: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
-	48, // 61: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	45, // 62: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	49, // 63: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	39, // 64: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	43, // 49: shotfs.v1.Effect.snapshot:type_name -> shotfs.v1.SnapshotEffect
+	35, // 50: shotfs.v1.StagingEffect.link:type_name -> shotfs.v1.Link
+	36, // 51: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	44, // 52: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	45, // 53: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	0,  // 54: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
+	35, // 55: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	46, // 56: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	47, // 57: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	31, // 58: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	48, // 59: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	28, // 60: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	49, // 61: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
+	49, // 62: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	46, // 63: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	50, // 64: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	39, // 65: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2960,6 +2979,7 @@ func file_record_proto_init() {
 	file_common_proto_init()
 	file_meta_proto_init()
 	file_mutation_proto_init()
+	file_snapshot_proto_init()
 	file_record_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Bootstrap)(nil),
 		(*Command_Mutation)(nil),
@@ -3007,6 +3027,7 @@ func file_record_proto_init() {
 		(*Effect_SetStaging)(nil),
 		(*Effect_SettleDeparture)(nil),
 		(*Effect_RaiseSaveHorizon)(nil),
+		(*Effect_Snapshot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

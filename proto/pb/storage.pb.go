@@ -59,12 +59,16 @@ type StoredInode struct {
 	ExpiredVersionNumber   uint64               `protobuf:"varint,27,opt,name=expired_version_number,json=expiredVersionNumber,proto3" json:"expired_version_number,omitempty"` // This version and all earlier ones have expired.
 	ExpiredVersionTime     int64                `protobuf:"varint,40,opt,name=expired_version_time,json=expiredVersionTime,proto3" json:"expired_version_time,omitempty"`       // When that version was superseded, unless it expired at cluster version 2.
 	History                *StoredHistory       `protobuf:"bytes,41,opt,name=history,proto3" json:"history,omitempty"`
-	NameHolder             uint32               `protobuf:"varint,51,opt,name=name_holder,json=nameHolder,proto3" json:"name_holder,omitempty"`              // The site that has borrowed RIGHT_NAME, or zero.
-	MoveHolder             uint32               `protobuf:"varint,52,opt,name=move_holder,json=moveHolder,proto3" json:"move_holder,omitempty"`              // Likewise for RIGHT_MOVE.
-	DepartureCount         uint32               `protobuf:"varint,53,opt,name=departure_count,json=departureCount,proto3" json:"departure_count,omitempty"`  // Departures that the owner has not settled.
-	Rewrite                bool                 `protobuf:"varint,60,opt,name=rewrite,proto3" json:"rewrite,omitempty"`                                      // Of the current version.
-	StagingLease           *uint64              `protobuf:"varint,110,opt,name=staging_lease,json=stagingLease,proto3,oneof" json:"staging_lease,omitempty"` // Present if the directory has never had an entry: the lease that may publish it, or zero.
-	RemovedLinks           []*StoredRemovedLink `protobuf:"bytes,61,rep,name=removed_links,json=removedLinks,proto3" json:"removed_links,omitempty"`         // From cluster version 4.
+	NameHolder             uint32               `protobuf:"varint,51,opt,name=name_holder,json=nameHolder,proto3" json:"name_holder,omitempty"`                  // The site that has borrowed RIGHT_NAME, or zero.
+	MoveHolder             uint32               `protobuf:"varint,52,opt,name=move_holder,json=moveHolder,proto3" json:"move_holder,omitempty"`                  // Likewise for RIGHT_MOVE.
+	DepartureCount         uint32               `protobuf:"varint,53,opt,name=departure_count,json=departureCount,proto3" json:"departure_count,omitempty"`      // Departures that the owner has not settled.
+	Rewrite                bool                 `protobuf:"varint,60,opt,name=rewrite,proto3" json:"rewrite,omitempty"`                                          // Of the current version.
+	StagingLease           *uint64              `protobuf:"varint,110,opt,name=staging_lease,json=stagingLease,proto3,oneof" json:"staging_lease,omitempty"`     // Present if the directory has never had an entry: the lease that may publish it, or zero.
+	RemovedLinks           []*StoredRemovedLink `protobuf:"bytes,61,rep,name=removed_links,json=removedLinks,proto3" json:"removed_links,omitempty"`             // From cluster version 4.
+	SnapshotEpoch          []uint64             `protobuf:"varint,100,rep,packed,name=snapshot_epoch,json=snapshotEpoch,proto3" json:"snapshot_epoch,omitempty"` // Of the last record that changed what a snapshot shows of the inode.
+	SnapshotIds            []uint64             `protobuf:"varint,101,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`       // The snapshots of this directory, oldest first.
+	PreservedStateCount    uint32               `protobuf:"varint,102,opt,name=preserved_state_count,json=preservedStateCount,proto3" json:"preserved_state_count,omitempty"`
+	PreservedLinkCount     uint32               `protobuf:"varint,103,opt,name=preserved_link_count,json=preservedLinkCount,proto3" json:"preserved_link_count,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -351,6 +355,34 @@ func (x *StoredInode) GetRemovedLinks() []*StoredRemovedLink {
 	return nil
 }
 
+func (x *StoredInode) GetSnapshotEpoch() []uint64 {
+	if x != nil {
+		return x.SnapshotEpoch
+	}
+	return nil
+}
+
+func (x *StoredInode) GetSnapshotIds() []uint64 {
+	if x != nil {
+		return x.SnapshotIds
+	}
+	return nil
+}
+
+func (x *StoredInode) GetPreservedStateCount() uint32 {
+	if x != nil {
+		return x.PreservedStateCount
+	}
+	return 0
+}
+
+func (x *StoredInode) GetPreservedLinkCount() uint32 {
+	if x != nil {
+		return x.PreservedLinkCount
+	}
+	return 0
+}
+
 // StoredRemovedLink locates the history entry of a hard link that was removed.
 type StoredRemovedLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -631,6 +663,7 @@ type StoredLinkOrigin struct {
 	Time             int64                  `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
 	PreviousParent   uint64                 `protobuf:"fixed64,2,opt,name=previous_parent,json=previousParent,proto3" json:"previous_parent,omitempty"`      // Zero unless the inode came from another directory.
 	UnlinkedDuration int64                  `protobuf:"varint,3,opt,name=unlinked_duration,json=unlinkedDuration,proto3" json:"unlinked_duration,omitempty"` // How long the inode had been deleted.
+	SnapshotEpoch    []uint64               `protobuf:"varint,100,rep,packed,name=snapshot_epoch,json=snapshotEpoch,proto3" json:"snapshot_epoch,omitempty"` // Of the record that added the entry.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -686,11 +719,19 @@ func (x *StoredLinkOrigin) GetUnlinkedDuration() int64 {
 	return 0
 }
 
+func (x *StoredLinkOrigin) GetSnapshotEpoch() []uint64 {
+	if x != nil {
+		return x.SnapshotEpoch
+	}
+	return nil
+}
+
 type StoredDeletion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
 	ExpiryTime    int64                  `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
-	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"` // Rules keep matching this path after the parent has expired.
+	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`          // Rules keep matching this path after the parent has expired.
+	Expired       bool                   `protobuf:"varint,100,opt,name=expired,proto3" json:"expired,omitempty"` // The inode has no version any more, and remains only for its preserved states and names.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +785,13 @@ func (x *StoredDeletion) GetPath() []byte {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *StoredDeletion) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 // StoredExtent is a chunk at one offset of a run of consecutive versions.
@@ -1146,14 +1194,17 @@ func (x *StoredSite) GetStreamId() []byte {
 
 // StoredSettings is the small cluster-wide state that most operations consult.
 type StoredSettings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`                                     // The cluster version.
-	InitialFormat uint32                 `protobuf:"varint,15,opt,name=initial_format,json=initialFormat,proto3" json:"initial_format,omitempty"` // BootstrapCommand.cluster_version.
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`                                 // Counts the changes to the sites, node states and policy.
-	Sites         []*StoredSite          `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`                                        // Ordered by ID.
-	PolicyDigest  []byte                 `protobuf:"bytes,4,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Format           uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`                                     // The cluster version.
+	InitialFormat    uint32                 `protobuf:"varint,15,opt,name=initial_format,json=initialFormat,proto3" json:"initial_format,omitempty"` // BootstrapCommand.cluster_version.
+	Revision         uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`                                 // Counts the changes to the sites, node states and policy.
+	Sites            []*StoredSite          `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`                                        // Ordered by ID.
+	PolicyDigest     []byte                 `protobuf:"bytes,4,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
+	SnapshotEpoch    []uint64               `protobuf:"varint,100,rep,packed,name=snapshot_epoch,json=snapshotEpoch,proto3" json:"snapshot_epoch,omitempty"`
+	SnapshotCount    uint64                 `protobuf:"varint,101,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	PendingSnapshots []uint64               `protobuf:"varint,102,rep,packed,name=pending_snapshots,json=pendingSnapshots,proto3" json:"pending_snapshots,omitempty"` // In ascending order.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredSettings) Reset() {
@@ -1217,6 +1268,27 @@ func (x *StoredSettings) GetSites() []*StoredSite {
 func (x *StoredSettings) GetPolicyDigest() []byte {
 	if x != nil {
 		return x.PolicyDigest
+	}
+	return nil
+}
+
+func (x *StoredSettings) GetSnapshotEpoch() []uint64 {
+	if x != nil {
+		return x.SnapshotEpoch
+	}
+	return nil
+}
+
+func (x *StoredSettings) GetSnapshotCount() uint64 {
+	if x != nil {
+		return x.SnapshotCount
+	}
+	return 0
+}
+
+func (x *StoredSettings) GetPendingSnapshots() []uint64 {
+	if x != nil {
+		return x.PendingSnapshots
 	}
 	return nil
 }
@@ -1650,8 +1722,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xd9\n" +
-	"\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\x1a\x0esnapshot.proto\"\x89\f\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1698,7 +1769,11 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fdeparture_count\x185 \x01(\rR\x0edepartureCount\x12\x18\n" +
 	"\arewrite\x18< \x01(\bR\arewrite\x12(\n" +
 	"\rstaging_lease\x18n \x01(\x04H\x00R\fstagingLease\x88\x01\x01\x12A\n" +
-	"\rremoved_links\x18= \x03(\v2\x1c.shotfs.v1.StoredRemovedLinkR\fremovedLinksB\x10\n" +
+	"\rremoved_links\x18= \x03(\v2\x1c.shotfs.v1.StoredRemovedLinkR\fremovedLinks\x12%\n" +
+	"\x0esnapshot_epoch\x18d \x03(\x04R\rsnapshotEpoch\x12!\n" +
+	"\fsnapshot_ids\x18e \x03(\x04R\vsnapshotIds\x122\n" +
+	"\x15preserved_state_count\x18f \x01(\rR\x13preservedStateCount\x120\n" +
+	"\x14preserved_link_count\x18g \x01(\rR\x12preservedLinkCountB\x10\n" +
 	"\x0e_staging_lease\"?\n" +
 	"\x11StoredRemovedLink\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x12\n" +
@@ -1718,16 +1793,18 @@ const file_storage_proto_rawDesc = "" +
 	"\rStoredRemoval\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12*\n" +
-	"\x11removed_hard_link\x18\x03 \x01(\bR\x0fremovedHardLink\"|\n" +
+	"\x11removed_hard_link\x18\x03 \x01(\bR\x0fremovedHardLink\"\xa3\x01\n" +
 	"\x10StoredLinkOrigin\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12'\n" +
 	"\x0fprevious_parent\x18\x02 \x01(\x06R\x0epreviousParent\x12+\n" +
-	"\x11unlinked_duration\x18\x03 \x01(\x03R\x10unlinkedDuration\"Y\n" +
+	"\x11unlinked_duration\x18\x03 \x01(\x03R\x10unlinkedDuration\x12%\n" +
+	"\x0esnapshot_epoch\x18d \x03(\x04R\rsnapshotEpoch\"s\n" +
 	"\x0eStoredDeletion\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
 	"expiryTime\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\fR\x04path\"\x80\x01\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x12\x18\n" +
+	"\aexpired\x18d \x01(\bR\aexpired\"\x80\x01\n" +
 	"\fStoredExtent\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12#\n" +
 	"\rbirth_version\x18\x02 \x01(\x04R\fbirthVersion\x12&\n" +
@@ -1763,13 +1840,16 @@ const file_storage_proto_rawDesc = "" +
 	"\tstream_id\x18\x0f \x01(\fR\bstreamId\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xbd\x01\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xb8\x02\n" +
 	"\x0eStoredSettings\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12%\n" +
 	"\x0einitial_format\x18\x0f \x01(\rR\rinitialFormat\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
 	"\x05sites\x18\x03 \x03(\v2\x15.shotfs.v1.StoredSiteR\x05sites\x12#\n" +
-	"\rpolicy_digest\x18\x04 \x01(\fR\fpolicyDigest\"@\n" +
+	"\rpolicy_digest\x18\x04 \x01(\fR\fpolicyDigest\x12%\n" +
+	"\x0esnapshot_epoch\x18d \x03(\x04R\rsnapshotEpoch\x12%\n" +
+	"\x0esnapshot_count\x18e \x01(\x04R\rsnapshotCount\x12+\n" +
+	"\x11pending_snapshots\x18f \x03(\x04R\x10pendingSnapshots\"@\n" +
 	"\x0eStoredTrimMark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xd5\x01\n" +
@@ -1902,6 +1982,7 @@ func file_storage_proto_init() {
 	file_common_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
+	file_snapshot_proto_init()
 	file_storage_proto_msgTypes[0].OneofWrappers = []any{}
 	file_storage_proto_msgTypes[3].OneofWrappers = []any{
 		(*StoredHistoryEntry_Removal)(nil),

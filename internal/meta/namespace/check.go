@@ -57,7 +57,7 @@ func (v *View) checkPair(key, value []byte) error {
 	switch table(key[0]) {
 	case tableInode:
 		node := v.decodeInode(getKeyNumber(key, 0), value)
-		return cmp.Or(v.checkNames(node), v.checkOwner(node), v.checkChildren(node), v.checkExtents(node), v.checkHistory(node))
+		return cmp.Or(v.checkNames(node), v.checkOwner(node), v.checkChildren(node), v.checkExtents(node), v.checkHistory(node), v.checkPreservedCounts(node))
 	case tableHistory:
 		node := v.findInode(getKeyNumber(key, 0))
 		return checkInvariant(node != nil && getKeyNumber(key, 2) <= node.History.GetLastSequence(), "a history entry is counted by its inode")
@@ -67,6 +67,9 @@ func (v *View) checkPair(key, value []byte) error {
 		return v.checkChunkIndex(getKeySuffix(key, 0), decodeMessage[pb.StoredChunk](v, value))
 	case tableExtent, tableVersion:
 		node, number := v.findInode(getKeyNumber(key, 0)), getKeyNumber(key, 1)
+		if number&preservedExtentBit != 0 {
+			return v.checkPreservedExtent(node, number)
+		}
 		return checkInvariant(node.isRegular() && number < node.VersionNumber && (number == currentVersion || v.isExpiryScheduled(node, number)),
 			"a superseded version is retained and scheduled to expire")
 	case tableExpiry:
@@ -89,7 +92,7 @@ func (v *View) checkPair(key, value []byte) error {
 	case tableLeasedKey, tableRequest:
 		return checkInvariant(v.findLease(getKeyNumber(key, 0)) != nil, "the lease is active")
 	default:
-		return nil
+		return v.checkSnapshotPair(key, value)
 	}
 }
 
@@ -109,7 +112,7 @@ func (v *View) isExpiryScheduled(node *inode, versionNumber uint64) bool {
 func (v *View) checkNames(node *inode) error {
 	links := v.listLinks(node, core.MaxLinkCount+1)
 	if !node.isLinked() {
-		return checkInvariant(len(links) == 0 && v.hasKey(makeDeletedEntryKey(node)) && v.isExpiryScheduled(node, node.VersionNumber),
+		return checkInvariant(len(links) == 0 && v.hasKey(makeDeletedEntryKey(node)) != node.isExpiredButPreserved() && v.isExpiryScheduled(node, node.VersionNumber),
 			"a deleted inode has no link, is listed as deleted and is scheduled to expire")
 	}
 	lacksEntry := func(link *pb.Link) bool {
@@ -174,7 +177,7 @@ func (v *View) checkEntry(link *pb.Link, value []byte) error {
 func (v *View) checkExtents(node *inode) error {
 	totals := &inode{StoredInode: &pb.StoredInode{}}
 	var end uint64
-	for _, e := range v.listExtentsSince(node, 1) {
+	for _, e := range append(v.listExtentsSince(node, 1), v.listAllPreservedExtents(node)...) {
 		indexed := v.findChunk(e.Chunk.Id)
 		if err := cmp.Or(
 			checkInvariant(indexed.GetInode() == node.id && slices.ContainsFunc(indexed.GetExtents(), e.hasKey), "each extent is in the chunk index"),

@@ -50,6 +50,8 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 		t.raiseClusterVersion(change.RaiseClusterVersion)
 	case *pb.Effect_SetPrefetchPins:
 		t.setPrefetchPins(change.SetPrefetchPins)
+	case *pb.Effect_Snapshot:
+		t.applySnapshotEffect(change.Snapshot)
 	case *pb.Effect_AddSite:
 		t.addSite(change.AddSite)
 	case *pb.Effect_RetireSite:
@@ -57,6 +59,7 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 	default:
 		if node := t.modifyInode(effect.GetInode()); t.err == nil {
 			t.applyInodeEffect(node, effect)
+			t.advanceEpochs(node, effect)
 		}
 	}
 }

@@ -253,6 +253,8 @@ func (p *planner) planRemoval(target entry, expectDirectory bool) error {
 		return newEntryError(core.KindIsDirectory, target.link, "is a directory")
 	case !node.isDirectory() && expectDirectory:
 		return newEntryError(core.KindNotDirectory, target.link, "is not a directory")
+	case len(node.SnapshotIds) > 0:
+		return newEntryError(core.KindNotEmpty, target.link, "has snapshots")
 	case node.isDirectory() && !p.isEmpty(node):
 		if !p.hasPrefix(tableEntry.makeKey(node.id)) {
 			p.blockingPrefix = tableReservation.makeKey(node.id)

@@ -187,6 +187,10 @@ func (t *transaction) expireInode(node *inode) {
 	for _, expired := range t.listCurrentExtents(node) {
 		t.expireExtent(node, expired)
 	}
+	if node.isPreserved() {
+		t.keepForSnapshots(node)
+		return
+	}
 	t.expireLocks(node.id)
 	t.setDeletionKeys(node, false)
 	t.setOwner(node, nil)

@@ -121,8 +121,8 @@ func (v *View) findChunk(chunkID []byte) *pb.StoredChunk {
 
 // listChunkExtents returns the extents that name a chunk: none if it was released or belongs to another inode.
 func (v *View) listChunkExtents(node *inode, chunkID []byte) []extent {
-	// A current extent without BirthVersion is its chunk's only one. This spares a random read of the chunk index.
-	if first := node.FirstExtent; first != nil && first.BirthVersion == 0 && bytes.Equal(first.Chunk.GetId(), chunkID) {
+	// A current extent without BirthVersion is its chunk's only one, unless a snapshot has a copy. This spares a random read of the chunk index.
+	if first := node.FirstExtent; first != nil && first.BirthVersion == 0 && node.PreservedStateCount == 0 && bytes.Equal(first.Chunk.GetId(), chunkID) {
 		return []extent{v.loadExtent(node, 0, 0)}
 	}
 	var extents []extent

@@ -26,8 +26,9 @@ const historyVersion = math.MaxUint64
 
 // recordScope is the state that the effects of one record share.
 type recordScope struct {
-	createdInode uint64
-	unlinks      []unlink
+	createdInode  uint64
+	unlinks       []unlink
+	snapshotEpoch core.Vector
 }
 
 // unlink says where and when an inode lost the name that the record is about to replace.
@@ -126,7 +127,7 @@ func (t *transaction) encodeLinkOrigin(node *inode, link *pb.Link) []byte {
 	if !t.recordsHistory() {
 		return nil
 	}
-	origin := &pb.StoredLinkOrigin{Time: t.record.Time}
+	origin := &pb.StoredLinkOrigin{Time: t.record.Time, SnapshotEpoch: t.snapshotEpoch}
 	for _, previous := range t.unlinks {
 		if previous.inode != node.id {
 			continue

@@ -39,6 +39,11 @@ const (
 	tableSaveOutcome    table = 0x27 // time and nonce of a SaveId -> RequestOutcome
 	tableSaveHorizon    table = 0x28 // -> the time below which outcomes are not kept
 	tableStagedTree     table = 0x2c // parent, inode
+	tableSnapshot       table = 0x30 // snapshot -> Snapshot
+	tableSnapshotName   table = 0x31 // directory, name -> snapshot
+	tablePreserved      table = 0x32 // inode, kind, sequence, and for a name its parent and name -> StoredPreserved
+	tablePreservedEntry table = 0x33 // parent, name, 0, sequence -> StoredPreserved
+	tableHold           table = 0x34 // holder, key of tablePreserved
 	endConvergentTables table = 0x40
 )
 

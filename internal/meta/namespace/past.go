@@ -71,7 +71,7 @@ func (v *View) addToNameHistory(page *pb.NameHistory, name, key, value []byte) i
 		return 0
 	}
 	interval.InodeId, interval.StartTime = getTrailingNumber(value), v.decodeLinkOrigin(value).Time
-	if node := v.findInode(interval.InodeId); node != nil {
+	if node := v.findInode(interval.InodeId); node != nil && !node.isExpiredButPreserved() {
 		interval.Inode = v.exportInode(node, false)
 	}
 	page.Intervals = append(page.Intervals, interval)

@@ -70,6 +70,7 @@ func (t *transaction) executePlan(plan func(*planner) error) error {
 		p.localChange(t)
 	}
 	if len(p.record.Effects) > 0 {
+		p.planPreservation()
 		p.record.Origin = uint32(p.origin)
 		t.emitRecord(p.record)
 		t.extendBacklog(p.backlog)
@@ -131,6 +132,8 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 		p.localChange = func(t *transaction) { t.addDeferredCopies(operation.AddDeferredCopies.GetCopies()) }
 	case *pb.Mutation_ExpireVersions:
 		p.planExpireVersions(operation.ExpireVersions)
+	case *pb.Mutation_CreateSnapshot, *pb.Mutation_FinishSnapshot, *pb.Mutation_DeleteSnapshot, *pb.Mutation_ReviewPreserved:
+		return p.planSnapshotMutation(mutation)
 	case *pb.Mutation_AcknowledgeDeletions:
 		p.localChange = func(t *transaction) { t.acknowledgeDeletions(operation.AcknowledgeDeletions) }
 	case *pb.Mutation_SetLocalValue:

@@ -81,13 +81,13 @@ func (v *View) attachChunks(node *inode, versions []*pb.Version) []*pb.Version {
 }
 
 // ListChunks returns the chunks of a file's current version, and, once each, those
-// that only retained versions name.
+// that only retained versions or snapshots name.
 func (v *View) ListChunks(id core.InodeID) (current, retained []*pb.Chunk, err error) {
 	current, err = readFromInode(v, id, func(node *inode) []*pb.Chunk {
 		extents := v.listCurrentExtents(node)
 		currentCount := len(extents)
 		seenIDs := map[string]bool{}
-		extents = slices.DeleteFunc(append(extents, v.listSupersededExtents(node, 1, node.VersionNumber-1)...), func(e extent) bool {
+		extents = slices.DeleteFunc(slices.Concat(extents, v.listSupersededExtents(node, 1, node.VersionNumber-1), v.listAllPreservedExtents(node)), func(e extent) bool {
 			isDuplicate := seenIDs[string(e.Chunk.Id)] && e.lastVersion != currentVersion
 			seenIDs[string(e.Chunk.Id)] = true
 			return isDuplicate
@@ -140,7 +140,7 @@ func (t *transaction) deleteInode(node *inode, effect *pb.DeleteEffect) {
 }
 
 func (t *transaction) setDeletionKeys(node *inode, present bool) {
-	t.setIndexKey(makeDeletedEntryKey(node), present)
+	t.setIndexKey(makeDeletedEntryKey(node), present && !node.isExpiredButPreserved())
 	t.setIndexKey(makeExpiryKey(node.Deletion.GetExpiryTime(), node.id, node.VersionNumber), present)
 }
 
@@ -176,6 +176,9 @@ func (p *planner) checkContentExists(node *inode) error {
 }
 
 func (p *planner) planUndeletion(node *inode, target entry) (err error) {
+	if node.isExpiredButPreserved() {
+		return newInodeNotFoundError(node.id)
+	}
 	if node.isDirectory() {
 		err = p.checkDepth(target.parent)
 	}

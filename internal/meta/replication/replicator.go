@@ -109,6 +109,9 @@ func (r *Replicator) Run(ctx context.Context) {
 // applied it and, if it is durable, a second site or else the bucket has it too. All of the site's
 // mutations must pass through it. A durable CommitFile waits for that until the deadline of ctx.
 func (r *Replicator) Submit(ctx context.Context, mutation *pb.Mutation) (result *pb.MutationResult, err error) {
+	if mutation.GetCreateSnapshot() != nil {
+		return r.createSnapshot(ctx, mutation)
+	}
 	timeout := limitTimeout(ctx, time.Duration(r.options.Endpoint.Config().SaveTimeout))
 	if !mutation.GetDurable() {
 		return r.submitToEngine(ctx, mutation, timeout)

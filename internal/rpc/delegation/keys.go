@@ -171,6 +171,7 @@ func (s *changeSet) addMutation(mutation *pb.Mutation) {
 	case *pb.Mutation_DropLocations:
 		s.addLocationChanges(operation.DropLocations.GetChanges())
 	case *pb.Mutation_ReserveName, *pb.Mutation_SetLock, *pb.Mutation_GrantLease, *pb.Mutation_EndLease, *pb.Mutation_ExpireSaveOutcomes,
+		*pb.Mutation_CreateSnapshot, *pb.Mutation_FinishSnapshot, *pb.Mutation_DeleteSnapshot, *pb.Mutation_ReviewPreserved,
 		*pb.Mutation_Flush, *pb.Mutation_SetPrefetchPins, *pb.Mutation_RevokeLeases,
 		*pb.Mutation_SetOwner, *pb.Mutation_SetNodeState, *pb.Mutation_ExpireVersions, *pb.Mutation_AcknowledgeDeletions, *pb.Mutation_SetLocalValue:
 	case *pb.Mutation_AddDeferredCopies:

@@ -1,0 +1,68 @@
+package collector
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// pendingSnapshotTimeout is how long a snapshot may be pending before its creator is assumed to have failed.
+const pendingSnapshotTimeout = time.Minute
+
+// reviewPreserved releases what was preserved for snapshots that are deleted, or that turned out not to show it.
+func (c *Collector) reviewPreserved(ctx context.Context) error {
+	for cursor := []byte(nil); ; {
+		var ids []*pb.PreservedId
+		err := c.options.View(func(view *namespace.View) (err error) {
+			ids, cursor, err = view.ListReviewable(c.site, cursor, expiryPageSize)
+			return err
+		})
+		if err == nil && len(ids) > 0 {
+			_, err = c.options.Submit(ctx, &pb.Mutation{Operation: &pb.Mutation_ReviewPreserved{ReviewPreserved: &pb.ReviewPreserved{Ids: ids}}})
+		}
+		if err != nil || cursor == nil {
+			return err
+		}
+		if err := core.Sleep(ctx, expiryPageInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// newSnapshotAborter returns a pass that aborts the abandoned snapshots of this site's directories.
+// It measures how long each has been pending itself, because another site's clock may have set its creation time.
+func (c *Collector) newSnapshotAborter() func(context.Context) error {
+	firstSeenByID := map[uint64]time.Time{}
+	return func(ctx context.Context) error {
+		pending, err := namespace.ReadView(c.options.View, (*namespace.View).ListPendingSnapshots)
+		previous := firstSeenByID
+		firstSeenByID = map[uint64]time.Time{}
+		for _, snapshot := range pending {
+			firstSeenByID[snapshot.Id] = time.Now()
+			if firstSeen, wasSeen := previous[snapshot.Id]; wasSeen {
+				firstSeenByID[snapshot.Id] = firstSeen
+			}
+			if time.Since(firstSeenByID[snapshot.Id]) > pendingSnapshotTimeout && c.ownsInode(snapshot.Directory) {
+				request := &pb.FinishSnapshot{Directory: snapshot.Directory, Id: snapshot.Id, Abort: true}
+				c.submitSnapshotChange(ctx, &pb.Mutation{Operation: &pb.Mutation_FinishSnapshot{FinishSnapshot: request}})
+			}
+		}
+		return err
+	}
+}
+
+func (c *Collector) ownsInode(id uint64) bool {
+	object, err := namespace.ReadView(c.options.View, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(core.InodeID(id)) })
+	return err == nil && object.Owner == c.site
+}
+
+// submitSnapshotChange only logs a failure: it may be that of another site, and a later pass repeats the change.
+func (c *Collector) submitSnapshotChange(ctx context.Context, mutation *pb.Mutation) {
+	if _, err := c.options.Submit(ctx, mutation); err != nil && ctx.Err() == nil {
+		slog.Warn("a change to a snapshot failed and will be repeated", "mutation", mutation, "error", err)
+	}
+}
