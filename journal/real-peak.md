@@ -96,3 +96,10 @@ First runs of 846fced, one each, with the cluster and the load on **three cores*
 | 12 | `--bytes 600MB --writers 8 --fault pause` | 96 | 1.7 | 28 | 4.26 | 1.00 | 151 |
 
 With 32 writers, half as much again crossed the WAN as was saved. Rewriting the offset table added no WAN bytes.
+
+## Questions for separate machines
+
+One machine cannot answer these, because its 32 cores save at most 1.5 GB/s and the peak is 8.7.
+
+1. On 38 machines, two sites: do the tools work across machines, and what does one volume machine carry on the new path?
+2. On the 251 machines of the first run: what share of the limit does the new path reach, and which step of a save takes the time?

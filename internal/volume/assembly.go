@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/fragmentstream"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -150,6 +151,7 @@ func (s *server) AssembleChunk(ctx context.Context, request *pb.AssembleChunkReq
 		return nil, err
 	}
 	defer end()
+	startTime := time.Now()
 	wait, endWait := s.watchSender(ctx, &core.Progress{})
 	defer endWait()
 	select {
@@ -157,6 +159,7 @@ func (s *server) AssembleChunk(ctx context.Context, request *pb.AssembleChunkReq
 	case <-wait.Done():
 		return nil, context.Cause(wait)
 	}
+	defer volumeclient.RecordSaveStep("assembler_store", volumeclient.RecordSaveStep("assembler_wait", startTime))
 	data := assembled.buffer.Data
 	content, err := newChunkCopy(chunk, store.Stamp{Lease: core.LeaseID(request.GetLease())}, data[:min(len(data), int(chunk.GetLength()))])
 	if err != nil {

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/fragmentstream"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -107,6 +109,7 @@ func (s fragmentService) storeFragment(request fragmentstream.Request, fragment 
 	if err := fragment.Verify(chunk, request.Blocks, 0, len(request.Data)); err != nil {
 		return err
 	}
+	defer volumeclient.RecordSaveStep("fragment_disk", time.Now())
 	stamp := store.Stamp{Lease: core.LeaseID(request.Header.GetLease()), Generation: chunk.GetGeneration()}
 	return s.disk.putCopies(chunkCopy{Info: newInfo(chunk, stamp, fragment), Blocks: request.Blocks})
 }
@@ -127,9 +130,10 @@ func (s fragmentService) forwardFragment(request fragmentstream.Request) {
 	forwarded := &pb.FragmentHeader{
 		Chunk: header.GetChunk(), Fragment: header.GetFragment(), Assembler: node.Name, AssemblyId: header.GetAssemblyId(), StripeDigest: header.GetStripeDigest(),
 	}
-	report := request.Report
+	report, startTime := request.Report, time.Now()
 	assembler.Fragments.Send(s.fetcher.lifetime, forwarded, request.Blocks, func(step fragmentstream.Step, err error) {
 		s.forwardMemory.Release(byteCount)
+		volumeclient.RecordSaveStep("fragment_forward", startTime)
 		report(step, err)
 	})
 }

@@ -149,6 +149,7 @@ func (r phaseRun) startTasks(ctx context.Context, tasks *taskGroup) {
 	if r.Duration == 0 {
 		return
 	}
+	startTask("metrics", func() error { return r.storeMetrics(ctx) })
 	if r.index < r.ProfiledCount {
 		startTask("profile", func() error { return r.storeProfiles(ctx) })
 	}

@@ -21,7 +21,7 @@ func (r phaseRun) storeProfiles(ctx context.Context) error {
 	}
 	cpuQuery := fmt.Sprint("profile?seconds=", max(1, int(min(duration/3, maxProfileDuration).Seconds())))
 	for _, profile := range [][2]string{{"goroutines.pprof", "goroutine"}, {"cpu.pprof", cpuQuery}} {
-		content, err := r.fetchProfile(ctx, profile[1])
+		content, err := r.fetchPage(ctx, "debug/pprof/"+profile[1])
 		if err != nil {
 			slog.Warn("cannot fetch a profile", "phase", r.Name, "error", err)
 		} else if err := r.writeOutput(profile[0], content); err != nil {
@@ -31,11 +31,11 @@ func (r phaseRun) storeProfiles(ctx context.Context) error {
 	return nil
 }
 
-func (m *machine) fetchProfile(ctx context.Context, query string) ([]byte, error) {
+func (m *machine) fetchPage(ctx context.Context, path string) ([]byte, error) {
 	// A daemon serves profiles only to its own machine, which it recognizes by the loopback address.
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}
 	client := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}, Timeout: 3 * maxProfileDuration}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.getMetricsAddress()+"/debug/pprof/"+query, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.getMetricsAddress()+"/"+path, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -57,6 +57,8 @@ func (p *plan) writeReport(output io.Writer, outputsDirectories ...string) (fail
 			if job, isJob := report.(*bench.DeliverReport); isJob && job.Farm != nil {
 				account.job = job
 				addSection("where the time went", account, nil)
+				steps, err := readStepReport(p.Topology.Sites, found.findPaths(current.Name, metricsFileName))
+				addSection("steps of the chunks' saves", steps, err)
 			}
 		}
 		if !p.IsMainJobOnly {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
@@ -84,6 +85,7 @@ func (c *Client) rankForSaving(key []byte) []*peers.Peer {
 
 // saveWhole sends the chunk to one volume, which stores it at both locations. sendCount counts the attempts that have sent its data.
 func (c *Client) saveWhole(ctx context.Context, request SaveRequest, sendCount *atomic.Int64) (core.LocationSet, error) {
+	defer RecordSaveStep("whole", time.Now())
 	rankVolumes := func() []*peers.Peer {
 		return c.rankForSaving(request.Chunk.GetId())
 	}

@@ -32,6 +32,7 @@ func (c *Client) canSendStripe(request SaveRequest) bool {
 // saveStripe is the writer's part of the protocol in internal/volume/stripe_save.go. It makes one attempt, and increments
 // sendCount if that sends data. After KindCorrupt, volumes may have wrong fragments under the chunk's ID, so it must not be saved again.
 func (c *Client) saveStripe(ctx context.Context, request SaveRequest, isBulk bool, sendCount *atomic.Int64) (core.LocationSet, error) {
+	startTime := time.Now()
 	id := c.directory.NewPlacer(c.directory.IsInactive).DrawChunkID(c.GetSiteLayout())
 	request.Chunk.Id = id[:]
 	header := request.encodeHeader()
@@ -52,12 +53,14 @@ func (c *Client) saveStripe(ctx context.Context, request SaveRequest, isBulk boo
 	if err != nil {
 		return 0, err
 	}
+	RecordSaveStep("plan", startTime)
 	upload := &stripeUpload{client: c, header: header, plan: response.GetPlan(), coordinator: coordinator, stream: stream}
 	timer := time.AfterFunc(c.getSaveTimeout()/stripeTimeoutDivisor+upload.getPacedDuration(), cancel)
 	defer timer.Stop()
 	sendCount.Add(1)
 	locations, err := upload.sendChunk(ctx, request.Data)
 	if err != nil {
+		RecordSaveStep("failed", startTime)
 		slog.Debug("the save of a stripe has failed", "chunk", id.String(), "error", err)
 		err = cmp.Or(upload.checkEncoding(request.Data), err)
 	}
@@ -104,9 +107,11 @@ func (u *stripeUpload) checkEncoding(data []byte) error {
 
 // sendChunk returns once the chunk is durable at both locations. Its transfers end with ctx.
 func (u *stripeUpload) sendChunk(ctx context.Context, data []byte) (core.LocationSet, error) {
+	startTime := time.Now()
 	if err := u.encodeChunk(data); err != nil {
 		return 0, err
 	}
+	startTime = RecordSaveStep("encode", startTime)
 	defer u.fragments[len(u.fragments)-1].Buffer.Release()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -122,6 +127,7 @@ func (u *stripeUpload) sendChunk(ctx context.Context, data []byte) (core.Locatio
 	if err != nil {
 		return 0, cmp.Or(context.Cause(ctx), err)
 	}
+	defer RecordSaveStep("off_site", RecordSaveStep("in_site", startTime))
 	_ = u.stream.Send(&pb.SaveStripeRequest{MissedFragmentByNode: missed}) // Recv reports a failure.
 	// The coordinator reaches the assembler, so it is the best volume to forward what another has not.
 	return u.deliveries.waitForResult(ctx, finished, func(index int) { u.sendFragment(ctx, u.coordinator, index, nil) })
