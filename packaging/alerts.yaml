@@ -49,6 +49,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has under 10% of its capacity left."}
+      - alert: ShotfsSiteFillingUp
+        expr: shotfs_cluster_seconds_until_full < 2 * 86400
+        for: 30m
+        labels: {severity: critical}
+        annotations: {summary: "The volumes of {{ $labels.site }} will be full in {{ $value | humanizeDuration }}."}
       - alert: ShotfsMetaDiskAlmostFull
         expr: shotfs_raft_disk_available_bytes < 0.2 * shotfs_raft_disk_capacity_bytes
         for: 10m

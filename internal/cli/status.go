@@ -59,10 +59,10 @@ func (r clusterStatusReport) printText(output io.Writer) {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			link.From, link.To, link.State, link.FormatRoundTrip(), link.LagRecordCount, link.Sent, link.Received)
 	}
-	fmt.Fprintln(output, "\nSITE\tSTATE\tCLIENTS\tSTORED\tCACHED\tAVAILABLE\tCAPACITY\tFILES TO PLACE\tUNSTABLE RECORDS")
+	fmt.Fprintln(output, "\nSITE\tSTATE\tCLIENTS\tSTORED\tCACHED\tAVAILABLE\tCAPACITY\tFILES TO PLACE\tUNSTABLE RECORDS\tFULL IN")
 	for _, site := range r.Sites {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-			site.Name, site.State, site.ClientCount, site.Stored, site.Cached, site.Available, site.Capacity, site.QueuedFileCount, site.UnstableRecordCount)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			site.Name, site.State, site.ClientCount, site.Stored, site.Cached, site.Available, site.Capacity, site.QueuedFileCount, site.UnstableRecordCount, site.FormatTimeUntilFull())
 	}
 	if alignment := r.Alignment; alignment == nil {
 		fmt.Fprintln(output, "\nUnprotected: unknown until a survey of the namespace completes.")

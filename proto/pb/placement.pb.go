@@ -1147,9 +1147,11 @@ type SitePlacementStatus struct {
 	Full              bool           `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`        // The volumes have no space for more instances.
 	Problems          []*FileProblem `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"` // Some objectives that the site cannot meet.
 	Pins              []*PrefetchPin `protobuf:"bytes,9,rep,name=pins,proto3" json:"pins,omitempty"`
-	ResidencyBlocker  string         `protobuf:"bytes,10,opt,name=residency_blocker,json=residencyBlocker,proto3" json:"residency_blocker,omitempty"` // Why residency_revision is behind policy_revision.
-	AuditPending      bool           `protobuf:"varint,11,opt,name=audit_pending,json=auditPending,proto3" json:"audit_pending,omitempty"`            // The site may have lost listed copies in audit_path that it has not yet replaced.
-	RefillPending     bool           `protobuf:"varint,50,opt,name=refill_pending,json=refillPending,proto3" json:"refill_pending,omitempty"`         // With audit_path: the site's volumes have not finished restoring their copies.
+	ResidencyBlocker  string         `protobuf:"bytes,10,opt,name=residency_blocker,json=residencyBlocker,proto3" json:"residency_blocker,omitempty"`     // Why residency_revision is behind policy_revision.
+	AuditPending      bool           `protobuf:"varint,11,opt,name=audit_pending,json=auditPending,proto3" json:"audit_pending,omitempty"`                // The site may have lost listed copies in audit_path that it has not yet replaced.
+	RefillPending     bool           `protobuf:"varint,50,opt,name=refill_pending,json=refillPending,proto3" json:"refill_pending,omitempty"`             // With audit_path: the site's volumes have not finished restoring their copies.
+	InSaveReserve     bool           `protobuf:"varint,120,opt,name=in_save_reserve,json=inSaveReserve,proto3" json:"in_save_reserve,omitempty"`          // The free space is needed for saves, so the site takes no repair while a location is silent.
+	SecondsUntilFull  uint64         `protobuf:"varint,121,opt,name=seconds_until_full,json=secondsUntilFull,proto3" json:"seconds_until_full,omitempty"` // At the recent growth. Zero if the volumes do not grow.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1266,6 +1268,20 @@ func (x *SitePlacementStatus) GetRefillPending() bool {
 		return x.RefillPending
 	}
 	return false
+}
+
+func (x *SitePlacementStatus) GetInSaveReserve() bool {
+	if x != nil {
+		return x.InSaveReserve
+	}
+	return false
+}
+
+func (x *SitePlacementStatus) GetSecondsUntilFull() uint64 {
+	if x != nil {
+		return x.SecondsUntilFull
+	}
+	return 0
 }
 
 type PrefetchPin struct {
@@ -1666,6 +1682,7 @@ type PlacementTopology struct {
 	Lost          uint64                 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
 	Full          uint64                 `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
 	Transit       uint64                 `protobuf:"varint,8,opt,name=transit,proto3" json:"transit,omitempty"`
+	Reserved      uint64                 `protobuf:"varint,120,opt,name=reserved,proto3" json:"reserved,omitempty"` // Sites that are in their save reserve. Zero unless a location is lost.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1724,6 +1741,13 @@ func (x *PlacementTopology) GetFull() uint64 {
 func (x *PlacementTopology) GetTransit() uint64 {
 	if x != nil {
 		return x.Transit
+	}
+	return 0
+}
+
+func (x *PlacementTopology) GetReserved() uint64 {
+	if x != nil {
+		return x.Reserved
 	}
 	return 0
 }
@@ -1875,7 +1899,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06survey\x18\x02 \x01(\v2\x11.shotfs.v1.SurveyR\x06survey\x12\x1f\n" +
 	"\vsurvey_time\x18\x03 \x01(\x03R\n" +
 	"surveyTime\x12'\n" +
-	"\x0fsurvey_outdated\x18\x04 \x01(\bR\x0esurveyOutdated\"\xcc\x03\n" +
+	"\x0fsurvey_outdated\x18\x04 \x01(\bR\x0esurveyOutdated\"\xa2\x04\n" +
 	"\x13SitePlacementStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
@@ -1889,7 +1913,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x11residency_blocker\x18\n" +
 	" \x01(\tR\x10residencyBlocker\x12#\n" +
 	"\raudit_pending\x18\v \x01(\bR\fauditPending\x12%\n" +
-	"\x0erefill_pending\x182 \x01(\bR\rrefillPending\"<\n" +
+	"\x0erefill_pending\x182 \x01(\bR\rrefillPending\x12&\n" +
+	"\x0fin_save_reserve\x18x \x01(\bR\rinSaveReserve\x12,\n" +
+	"\x12seconds_until_full\x18y \x01(\x04R\x10secondsUntilFull\"<\n" +
 	"\vPrefetchPin\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
 	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xca\x02\n" +
@@ -1931,12 +1957,13 @@ const file_placement_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.PlacementTaskR\x05value:\x028\x01\x1aE\n" +
 	"\x17VolumeIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"q\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8d\x01\n" +
 	"\x11PlacementTopology\x12\x1a\n" +
 	"\bexisting\x18\x01 \x01(\x04R\bexisting\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\x04R\x04full\x12\x18\n" +
-	"\atransit\x18\b \x01(\x04R\atransit\":\n" +
+	"\atransit\x18\b \x01(\x04R\atransit\x12\x1a\n" +
+	"\breserved\x18x \x01(\x04R\breserved\":\n" +
 	"\fPrefetchPins\x12*\n" +
 	"\x04pins\x18\x01 \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins2\xac\x04\n" +
 	"\tPlacement\x12C\n" +

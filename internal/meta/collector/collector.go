@@ -45,7 +45,7 @@ func New(options Options) *Collector {
 // Run collects until ctx ends, or until reading or changing the namespace fails.
 func (c *Collector) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return repeatPass(ctx, c.expireDueVersions) })
+	group.Go(func() error { return c.expireDueVersions(ctx) })
 	group.Go(func() error { return repeatPass(ctx, c.applyShortenedRetention) })
 	group.Go(func() error { return repeatPass(ctx, c.expireSaveOutcomes) })
 	group.Go(func() error { return repeatPass(ctx, c.reviewPreserved) })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -26,33 +27,33 @@ const (
 // expirySelector reports whether to submit an entry that this site owns.
 type expirySelector func(*namespace.View, namespace.Expiry) (bool, error)
 
-func (c *Collector) expireDueVersions(ctx context.Context) error {
-	return c.submitExpiries(ctx, time.Now().UnixNano(), func(*namespace.View, namespace.Expiry) (bool, error) { return true, nil })
-}
-
-// submitExpiries submits the selected entries that are scheduled up to dueTime.
+// submitExpiries submits the selected entries of scan.
 // The namespace expires or reschedules each by the active policy.
-func (c *Collector) submitExpiries(ctx context.Context, dueTime int64, isSelected expirySelector) error {
-	for after := (namespace.Expiry{}); ; {
+func (c *Collector) submitExpiries(ctx context.Context, scan expiryScan) (result expiryScanResult, _ error) {
+	for after := (namespace.Expiry{Time: scan.startTime}); ; {
 		var page []namespace.Expiry
 		var versions []*pb.Pin
 		err := c.options.View(func(view *namespace.View) (err error) {
-			page, err = view.ListExpiries(after, dueTime, expiryPageSize)
+			page, err = view.ListExpiries(after, scan.endTime, expiryPageSize)
 			if err == nil {
-				versions, err = c.selectVersions(view, page, isSelected)
+				versions, err = c.selectVersions(view, page, scan.isSelected)
 			}
 			return err
 		})
+		result.skippedCount += len(page) - len(versions)
+		pause := scan.foreignPageInterval
 		if err == nil && len(versions) > 0 {
+			isOwned := func(expiry namespace.Expiry) bool { return expiry.Owner == c.site }
+			pause, result.firstSubmittedTime = expiryPageInterval, cmp.Or(result.firstSubmittedTime, page[slices.IndexFunc(page, isOwned)].Time)
 			_, err = c.options.Submit(ctx, &pb.Mutation{Operation: &pb.Mutation_ExpireVersions{ExpireVersions: &pb.ExpireVersions{Versions: versions}}})
 			submittedExpiries.Add(float64(len(versions)))
 		}
 		if err != nil || len(page) < expiryPageSize {
-			return err
+			return result, err
 		}
 		after = page[len(page)-1]
-		if err := core.Sleep(ctx, expiryPageInterval); err != nil {
-			return err
+		if err := core.Sleep(ctx, pause); err != nil {
+			return result, err
 		}
 	}
 }
@@ -88,7 +89,7 @@ func (c *Collector) applyShortenedRetention(ctx context.Context) error {
 		return err
 	}
 	if mayChangeRetention(previous, state) {
-		if err := c.submitExpiries(ctx, math.MaxInt64, isScheduledLate); err != nil {
+		if _, err := c.submitExpiries(ctx, expiryScan{endTime: math.MaxInt64, isSelected: isScheduledLate, foreignPageInterval: expiryPageInterval}); err != nil {
 			return err
 		}
 	}

@@ -130,7 +130,7 @@ func (t topology) planChunk(f *file, chunk *pb.Chunk, isCurrent bool) chunkPlan 
 // padLocations extends desired with candidates until it spans two failure
 // domains. It prefers locations that need no transfer.
 func (t topology) padLocations(desired, held, candidates core.LocationSet, seed uint64) core.LocationSet {
-	usable := t.counting & (held | ^t.full)
+	usable := t.counting & (held | ^(t.full | t.getUnusableForRepair()))
 	for _, preferred := range [...]core.LocationSet{held, core.AllLocations} {
 		for (desired&usable).Len() < core.FailureDomainCount && candidates&usable&preferred&^desired != 0 {
 			desired = desired.With(chooseLocation(candidates&usable&preferred&^desired, seed))

@@ -41,8 +41,10 @@ type reconciler struct {
 	peers    peerClients
 	group    sync.WaitGroup
 
-	topology  atomic.Pointer[topology]
-	fullPeers atomic.Uint64 // A core.LocationSet.
+	topology atomic.Pointer[topology]
+	// Each of these is a core.LocationSet.
+	fullPeers, reservedPeers atomic.Uint64
+	secondsUntilFull         atomic.Uint64
 
 	// These make every task of tableRetry and of tableAudit due at once.
 	isRetryDue, isAuditRetryDue atomic.Bool
@@ -91,6 +93,7 @@ func loadReconciler(service *Service, volumes volumeClient) (*reconciler, error)
 	}
 	r.topology.Store(newTopology(r.site.Location(), state.locations, checkpoint.GetTopology()))
 	r.fullPeers.Store(uint64(r.getTopology().full.Without(r.site.Location())))
+	r.reservedPeers.Store(uint64(r.getTopology().reserved.Without(r.site.Location())))
 	r.endBackoffs()
 	return r, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,7 @@ type topology struct {
 	reachable core.LocationSet
 	counting  core.LocationSet // Reachable within repair_delay.
 	full      core.LocationSet
+	reserved  core.LocationSet // See isInSaveReserve.
 	transit   core.LocationSet // They keep a copy only until another location has it.
 }
 
@@ -40,8 +42,16 @@ func newTopology(self core.Location, existing core.LocationSet, stored *pb.Place
 	counting := existing &^ core.LocationSet(stored.GetLost())
 	return &topology{
 		self: self, existing: existing, reachable: counting, counting: counting,
-		full: core.LocationSet(stored.GetFull()), transit: core.LocationSet(stored.GetTransit()),
+		full: core.LocationSet(stored.GetFull()), reserved: core.LocationSet(stored.GetReserved()), transit: core.LocationSet(stored.GetTransit()),
 	}
+}
+
+// getUnusableForRepair returns the sites that take no copy without a rule because a location is silent. It will probably return with its copies.
+func (t topology) getUnusableForRepair() core.LocationSet {
+	if t.existing&^t.counting == 0 {
+		return 0
+	}
+	return t.reserved
 }
 
 func (r *reconciler) getTopology() topology { return *r.topology.Load() }
@@ -51,6 +61,7 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 	outageStartTimes := map[core.Location]time.Time{}
 	var previousStoring core.LocationSet
 	var previousVolumeCount int
+	var growth growthMeter
 	audits := auditScheduler{reconciler: r, unchangedTime: time.Now()}
 	for core.SleepUntilTick(ctx, topologyPollInterval) == nil {
 		state, err := r.readState()
@@ -76,6 +87,11 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 		if isSiteFull(volumes, previous.full.Contains(next.self)) {
 			next.full = next.full.With(next.self)
 		}
+		next.reserved = core.LocationSet(r.reservedPeers.Load())
+		if isInSaveReserve(volumes, previous.reserved.Contains(next.self)) {
+			next.reserved = next.reserved.With(next.self)
+		}
+		r.secondsUntilFull.Store(growth.addSample(time.Now(), volumes))
 		r.setTopology(next)
 		if err := audits.scheduleDueAudits(volumes); err != nil {
 			return err
@@ -174,6 +190,7 @@ func isSiteFull(volumes []volumeclient.NodeStatus, wasFull bool) bool {
 func (r *reconciler) setTopology(next topology) {
 	r.topology.Store(&next)
 	encoded := &pb.PlacementTopology{Existing: uint64(next.existing), Lost: uint64(next.existing &^ next.counting), Full: uint64(next.full), Transit: uint64(next.transit)}
+	encoded.Reserved = uint64(next.getUnusableForRepair())
 	var isChanged bool
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { isChanged = !proto.Equal(checkpoint.GetTopology(), encoded) })
 	if isChanged {
@@ -186,15 +203,22 @@ func (r *reconciler) setTopology(next topology) {
 // watchPeerCapacity learns which other sites are full, so that padding avoids them.
 func (r *reconciler) watchPeerCapacity(ctx context.Context) error {
 	for core.SleepUntilTick(ctx, capacityPollInterval) == nil {
-		full := core.LocationSet(r.fullPeers.Load())
-		for _, status := range r.queryPeers(ctx, core.AllLocations, "") {
-			if location := core.Location(status.GetSite()); status.GetFull() {
-				full = full.With(location)
-			} else if status.GetError() == "" {
-				full = full.Without(location)
-			}
-		}
-		r.fullPeers.Store(uint64(full))
+		statuses := r.queryPeers(ctx, core.AllLocations, "")
+		updatePeerSet(&r.fullPeers, statuses, (*pb.SitePlacementStatus).GetFull)
+		updatePeerSet(&r.reservedPeers, statuses, (*pb.SitePlacementStatus).GetInSaveReserve)
 	}
 	return ctx.Err()
+}
+
+// updatePeerSet changes a core.LocationSet for the sites that have answered.
+func updatePeerSet(peers *atomic.Uint64, statuses []*pb.SitePlacementStatus, isMember func(*pb.SitePlacementStatus) bool) {
+	sites := core.LocationSet(peers.Load())
+	for _, status := range statuses {
+		if location := core.Location(status.GetSite()); isMember(status) {
+			sites = sites.With(location)
+		} else if status.GetError() == "" {
+			sites = sites.Without(location)
+		}
+	}
+	peers.Store(uint64(sites))
 }

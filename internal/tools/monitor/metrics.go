@@ -1,6 +1,11 @@
 package monitor
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"cmp"
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 var (
 	siteLabels = []string{"site"}
@@ -9,6 +14,7 @@ var (
 	problemsMetric        = prometheus.NewDesc("shotfs_cluster_problems", "Problems that `shotfs status` lists.", nil, nil)
 	siteReadyMetric       = prometheus.NewDesc("shotfs_cluster_site_ready", "1 if the site has a leader and serves.", siteLabels, nil)
 	unstableRecordsMetric = prometheus.NewDesc("shotfs_cluster_unstable_records", "Applied records that some site has not confirmed.", siteLabels, nil)
+	timeUntilFullMetric   = prometheus.NewDesc("shotfs_cluster_seconds_until_full", "When the volumes of a site will be full at their recent growth. Infinite unless they grow.", siteLabels, nil)
 	nodeReadyMetric       = prometheus.NewDesc("shotfs_cluster_node_ready", "1 if the node serves.", []string{"site", "node"}, nil)
 	linkReadyMetric       = prometheus.NewDesc("shotfs_cluster_link_ready", "1 if the direct link works.", linkLabels, nil)
 	lagRecordsMetric      = prometheus.NewDesc("shotfs_cluster_lag_records", "Records of one site that another has not applied.", linkLabels, nil)
@@ -26,6 +32,7 @@ func (s *Status) CollectMetrics(metrics chan<- prometheus.Metric) {
 	for _, site := range s.Sites {
 		if site.State != StateRetired {
 			sendGauge(siteReadyMetric, valueByState[site.State], site.Name)
+			sendGauge(timeUntilFullMetric, cmp.Or(float64(site.SecondsUntilFull.Value), math.Inf(1)), site.Name)
 		}
 		if site.UnstableRecordCount.IsKnown {
 			sendGauge(unstableRecordsMetric, float64(site.UnstableRecordCount.Value), site.Name)

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -63,7 +66,9 @@ type SiteStatus struct {
 	Stored              Figure[config.Size] `json:"stored_bytes"`
 	Cached              Figure[config.Size] `json:"cached_bytes"`
 	Available           Figure[config.Size] `json:"available_bytes"`
-	Offline             *OfflineStatus      `json:"offline,omitempty"`
+	// SecondsUntilFull extrapolates the growth of the last 30 minutes. It is unknown unless the volumes grow.
+	SecondsUntilFull Figure[uint64] `json:"seconds_until_full"`
+	Offline          *OfflineStatus `json:"offline,omitempty"`
 }
 
 // NodeStatus describes one meta or volume node.
@@ -153,6 +158,7 @@ func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlac
 		PolicyRevision:      newFigure(leader.Meta.GetSiteState().GetPolicy().GetRevision(), hasLeader),
 		UnstableRecordCount: newFigure(uint64(0), hasLeader),
 		QueuedFileCount:     newFigure(placement.GetQueuedFileCount(), placement != nil),
+		SecondsUntilFull:    newFigure(placement.GetSecondsUntilFull(), placement.GetSecondsUntilFull() > 0),
 	}
 	for origin, applied := range leader.Meta.GetAppliedVector() {
 		summary.UnstableRecordCount.addValue(applied - min(applied, core.Vector(leader.Meta.GetStableVector()).Get(core.SiteID(origin))))
@@ -183,6 +189,15 @@ func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlac
 			LatestPath: string(failures.GetLatestPath()), LatestError: string(failures.GetLatestError()), LatestTime: time.Unix(0, failures.GetLatestTime()),
 		})
 	}
+}
+
+// FormatTimeUntilFull returns SecondsUntilFull in its largest unit, or "-".
+func (s *SiteStatus) FormatTimeUntilFull() string {
+	if !s.SecondsUntilFull.IsKnown {
+		return "-"
+	}
+	var start time.Time
+	return strings.TrimSpace(humanize.RelTime(start, start.Add(time.Duration(s.SecondsUntilFull.Value)*time.Second), "", ""))
 }
 
 func (s *SiteStatus) addVolume(volume *pb.VolumeStatus) {

@@ -1,0 +1,75 @@
+package collector
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
+)
+
+// The expiry queue has the entries of all owners, and those of a cut-off owner stay due for the whole cut. So two scans
+// divide it by age, and neither reads such a backlog at full speed more than once.
+const (
+	// recentDuration is the age at which an entry passes from the first scan to the second.
+	recentDuration = time.Minute
+	// Under a backlog, the first scan reads only the entries of the last resumeOverlap, and all of its own once per rewindInterval.
+	resumeOverlap  = time.Second
+	rewindInterval = 30 * time.Second
+)
+
+// expiryScan is a range of the expiry queue, by scheduled time.
+type expiryScan struct {
+	startTime, endTime int64
+	isSelected         expirySelector
+	// foreignPageInterval is the pause after a page without an entry to submit.
+	foreignPageInterval time.Duration
+}
+
+// expiryScanResult describes the entries that a scan has read.
+type expiryScanResult struct {
+	// firstSubmittedTime is where the next scan must start, because a large version can stay due. It is zero if there is none.
+	firstSubmittedTime int64
+	skippedCount       int
+}
+
+func selectAllExpiries(*namespace.View, namespace.Expiry) (bool, error) { return true, nil }
+
+func (c *Collector) expireDueVersions(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.expireRecentVersions(ctx) })
+	group.Go(func() error { return c.expireOverdueVersions(ctx) })
+	return group.Wait()
+}
+
+func (c *Collector) expireRecentVersions(ctx context.Context) error {
+	var resumeTime int64
+	var rewindTime time.Time
+	return repeatPass(ctx, func(ctx context.Context) error {
+		now := time.Now()
+		scan := expiryScan{startTime: resumeTime, endTime: now.UnixNano(), isSelected: selectAllExpiries, foreignPageInterval: expiryPageInterval}
+		isRewound := !now.Before(rewindTime)
+		if isRewound {
+			scan.startTime = now.Add(-recentDuration).UnixNano()
+		}
+		result, err := c.submitExpiries(ctx, scan)
+		if isRewound && result.skippedCount > expiryPageSize {
+			rewindTime = time.Now().Add(rewindInterval)
+		}
+		resumeTime = min(now.Add(-resumeOverlap).UnixNano(), cmp.Or(result.firstSubmittedTime, scan.endTime))
+		return err
+	})
+}
+
+// expireOverdueVersions finds what came due before this term, what the first scan fell behind on, and what has changed its owner.
+func (c *Collector) expireOverdueVersions(ctx context.Context) error {
+	scan := expiryScan{isSelected: selectAllExpiries, foreignPageInterval: expiryPageInterval}
+	return repeatPass(ctx, func(ctx context.Context) error {
+		scan.endTime = time.Now().Add(-recentDuration).UnixNano()
+		result, err := c.submitExpiries(ctx, scan)
+		scan.startTime, scan.foreignPageInterval = result.firstSubmittedTime, pollInterval
+		return err
+	})
+}
