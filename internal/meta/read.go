@@ -83,6 +83,9 @@ func (s *server) answerRequest(identity transport.Identity, request *pb.ReadRequ
 		responseSize := 0
 		for _, query := range request.GetQueries() {
 			answer, err := executor.executeQuery(query)
+			if err == nil {
+				err = s.versions.checkAnswer(view, s.node.Site, query, answer)
+			}
 			size := proto.Size(answer)
 			if size > namespace.MaxAnswerSize { // An oversized response would fail every query of the request.
 				err = core.Errorf(core.KindTooLarge, "the answer has %d bytes, the limit is %d", size, namespace.MaxAnswerSize)

@@ -58,6 +58,7 @@ type server struct {
 	delegations  delegation.Table
 	inlineBudget *inlineBudget
 	excerpts     policyExcerpts
+	versions     versionGate
 	// Mutations that wait for a second site have their own queue, so that they
 	// cannot fill the slots of those that a cut-off site can still complete. Saves have
 	// another, because they alone keep their slots while they wait for an outage to end.

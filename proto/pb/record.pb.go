@@ -90,6 +90,7 @@ type Command struct {
 	//	*Command_Stability
 	//	*Command_Install
 	//	*Command_Export
+	//	*Command_ExcludeSites
 	Step          isCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -236,6 +237,15 @@ func (x *Command) GetExport() *ExportCommand {
 	return nil
 }
 
+func (x *Command) GetExcludeSites() *ExcludedSites {
+	if x != nil {
+		if x, ok := x.Step.(*Command_ExcludeSites); ok {
+			return x.ExcludeSites
+		}
+	}
+	return nil
+}
+
 type isCommand_Step interface {
 	isCommand_Step()
 }
@@ -282,6 +292,10 @@ type Command_Export struct {
 	Export *ExportCommand `protobuf:"bytes,12,opt,name=export,proto3,oneof"`
 }
 
+type Command_ExcludeSites struct {
+	ExcludeSites *ExcludedSites `protobuf:"bytes,120,opt,name=exclude_sites,json=excludeSites,proto3,oneof"`
+}
+
 func (*Command_Bootstrap) isCommand_Step() {}
 
 func (*Command_Mutation) isCommand_Step() {}
@@ -301,6 +315,8 @@ func (*Command_Stability) isCommand_Step() {}
 func (*Command_Install) isCommand_Step() {}
 
 func (*Command_Export) isCommand_Step() {}
+
+func (*Command_ExcludeSites) isCommand_Step() {}
 
 // BootstrapCommand creates the root, owned by the site with the lowest ID. Every
 // founding site proposes the same list. It is ignored once the site has a namespace.
@@ -585,9 +601,10 @@ type StabilityCommand struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	StableVector []uint64               `protobuf:"varint,1,rep,packed,name=stable_vector,json=stableVector,proto3" json:"stable_vector,omitempty"`
 	// As of pin_vector, pins are all the superseded versions that any client holds.
-	PinVector      []uint64 `protobuf:"varint,2,rep,packed,name=pin_vector,json=pinVector,proto3" json:"pin_vector,omitempty"`
-	Pins           []*Pin   `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`
-	TrimBeforeTime int64    `protobuf:"varint,4,opt,name=trim_before_time,json=trimBeforeTime,proto3" json:"trim_before_time,omitempty"` // Stable records that this site applied earlier are trimmed.
+	PinVector      []uint64          `protobuf:"varint,2,rep,packed,name=pin_vector,json=pinVector,proto3" json:"pin_vector,omitempty"`
+	Pins           []*Pin            `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`
+	TrimBeforeTime int64             `protobuf:"varint,4,opt,name=trim_before_time,json=trimBeforeTime,proto3" json:"trim_before_time,omitempty"` // Stable records that this site applied earlier are trimmed.
+	Partial        *PartialStability `protobuf:"bytes,120,opt,name=partial,proto3" json:"partial,omitempty"`                                      // From cluster version 5.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -648,6 +665,13 @@ func (x *StabilityCommand) GetTrimBeforeTime() int64 {
 		return x.TrimBeforeTime
 	}
 	return 0
+}
+
+func (x *StabilityCommand) GetPartial() *PartialStability {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
 }
 
 // ExportCommand makes every replica retain the same snapshot, for another site to install.
@@ -1269,6 +1293,7 @@ type Effect struct {
 	//	*Effect_RetireSite
 	//	*Effect_SetPrefetchPins
 	//	*Effect_SetHolder
+	//	*Effect_SetExcludedSites
 	//	*Effect_SetStaging
 	//	*Effect_SettleDeparture
 	//	*Effect_RaiseSaveHorizon
@@ -1559,6 +1584,15 @@ func (x *Effect) GetSetHolder() *HolderEffect {
 	return nil
 }
 
+func (x *Effect) GetSetExcludedSites() *ExcludedSites {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_SetExcludedSites); ok {
+			return x.SetExcludedSites
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetSetStaging() *StagingEffect {
 	if x != nil {
 		if x, ok := x.Change.(*Effect_SetStaging); ok {
@@ -1717,6 +1751,10 @@ type Effect_SetHolder struct {
 	SetHolder *HolderEffect `protobuf:"bytes,42,opt,name=set_holder,json=setHolder,proto3,oneof"`
 }
 
+type Effect_SetExcludedSites struct {
+	SetExcludedSites *ExcludedSites `protobuf:"bytes,120,opt,name=set_excluded_sites,json=setExcludedSites,proto3,oneof"`
+}
+
 type Effect_SetStaging struct {
 	SetStaging *StagingEffect `protobuf:"bytes,110,opt,name=set_staging,json=setStaging,proto3,oneof"`
 }
@@ -1784,6 +1822,8 @@ func (*Effect_RetireSite) isEffect_Change() {}
 func (*Effect_SetPrefetchPins) isEffect_Change() {}
 
 func (*Effect_SetHolder) isEffect_Change() {}
+
+func (*Effect_SetExcludedSites) isEffect_Change() {}
 
 func (*Effect_SetStaging) isEffect_Change() {}
 
@@ -2629,8 +2669,8 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\x1a\x0emutation.proto\x1a\x0esnapshot.proto\"\xdf\x04\n" +
+	"\frecord.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\n" +
+	"meta.proto\x1a\x0emutation.proto\x1a\x0esnapshot.proto\"\xa0\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12;\n" +
@@ -2644,7 +2684,8 @@ const file_record_proto_rawDesc = "" +
 	"\tstability\x18\t \x01(\v2\x1b.shotfs.v1.StabilityCommandH\x00R\tstability\x125\n" +
 	"\ainstall\x18\n" +
 	" \x01(\v2\x19.shotfs.v1.InstallCommandH\x00R\ainstall\x122\n" +
-	"\x06export\x18\f \x01(\v2\x18.shotfs.v1.ExportCommandH\x00R\x06exportB\x06\n" +
+	"\x06export\x18\f \x01(\v2\x18.shotfs.v1.ExportCommandH\x00R\x06export\x12?\n" +
+	"\rexclude_sites\x18x \x01(\v2\x18.shotfs.v1.ExcludedSitesH\x00R\fexcludeSitesB\x06\n" +
 	"\x04step\"f\n" +
 	"\x10BootstrapCommand\x12)\n" +
 	"\x05sites\x18\x01 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\x12'\n" +
@@ -2663,13 +2704,14 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x01 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rarchive_epoch\x18\x0e \x01(\x04R\farchiveEpoch\"\xa4\x01\n" +
+	"\rarchive_epoch\x18\x0e \x01(\x04R\farchiveEpoch\"\xdb\x01\n" +
 	"\x10StabilityCommand\x12#\n" +
 	"\rstable_vector\x18\x01 \x03(\x04R\fstableVector\x12\x1d\n" +
 	"\n" +
 	"pin_vector\x18\x02 \x03(\x04R\tpinVector\x12\"\n" +
 	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins\x12(\n" +
-	"\x10trim_before_time\x18\x04 \x01(\x03R\x0etrimBeforeTime\"d\n" +
+	"\x10trim_before_time\x18\x04 \x01(\x03R\x0etrimBeforeTime\x125\n" +
+	"\apartial\x18x \x01(\v2\x1b.shotfs.v1.PartialStabilityR\apartial\"d\n" +
 	"\rExportCommand\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\rR\trecipient\x12\x1b\n" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\x12\x18\n" +
@@ -2714,7 +2756,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\xa1\x0e\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\xeb\x0e\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2751,7 +2793,8 @@ const file_record_proto_rawDesc = "" +
 	"retireSite\x12H\n" +
 	"\x11set_prefetch_pins\x18\x1b \x01(\v2\x1a.shotfs.v1.SetPrefetchPinsH\x00R\x0fsetPrefetchPins\x128\n" +
 	"\n" +
-	"set_holder\x18* \x01(\v2\x17.shotfs.v1.HolderEffectH\x00R\tsetHolder\x12;\n" +
+	"set_holder\x18* \x01(\v2\x17.shotfs.v1.HolderEffectH\x00R\tsetHolder\x12H\n" +
+	"\x12set_excluded_sites\x18x \x01(\v2\x18.shotfs.v1.ExcludedSitesH\x00R\x10setExcludedSites\x12;\n" +
 	"\vset_staging\x18n \x01(\v2\x18.shotfs.v1.StagingEffectH\x00R\n" +
 	"setStaging\x12A\n" +
 	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12.\n" +
@@ -2876,26 +2919,28 @@ var file_record_proto_goTypes = []any{
 	(*RequestOutcome)(nil),    // 28: shotfs.v1.RequestOutcome
 	(*Mutation)(nil),          // 29: shotfs.v1.Mutation
 	(*RetireSite)(nil),        // 30: shotfs.v1.RetireSite
-	(*SiteInfo)(nil),          // 31: shotfs.v1.SiteInfo
-	(*Pin)(nil),               // 32: shotfs.v1.Pin
-	(*DeferredCopy)(nil),      // 33: shotfs.v1.DeferredCopy
-	(WatchEventType)(0),       // 34: shotfs.v1.WatchEventType
-	(*Link)(nil),              // 35: shotfs.v1.Link
-	(FileType)(0),             // 36: shotfs.v1.FileType
-	(*AttributeChange)(nil),   // 37: shotfs.v1.AttributeChange
-	(*LocationChange)(nil),    // 38: shotfs.v1.LocationChange
-	(*Lease)(nil),             // 39: shotfs.v1.Lease
-	(*SetNodeState)(nil),      // 40: shotfs.v1.SetNodeState
-	(*AddSite)(nil),           // 41: shotfs.v1.AddSite
-	(*SetPrefetchPins)(nil),   // 42: shotfs.v1.SetPrefetchPins
-	(*SnapshotEffect)(nil),    // 43: shotfs.v1.SnapshotEffect
-	(*Version)(nil),           // 44: shotfs.v1.Version
-	(*Chunk)(nil),             // 45: shotfs.v1.Chunk
-	(*Lock)(nil),              // 46: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 47: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 48: shotfs.v1.RequestId
-	(*SaveId)(nil),            // 49: shotfs.v1.SaveId
-	(*Error)(nil),             // 50: shotfs.v1.Error
+	(*ExcludedSites)(nil),     // 31: shotfs.v1.ExcludedSites
+	(*SiteInfo)(nil),          // 32: shotfs.v1.SiteInfo
+	(*Pin)(nil),               // 33: shotfs.v1.Pin
+	(*PartialStability)(nil),  // 34: shotfs.v1.PartialStability
+	(*DeferredCopy)(nil),      // 35: shotfs.v1.DeferredCopy
+	(WatchEventType)(0),       // 36: shotfs.v1.WatchEventType
+	(*Link)(nil),              // 37: shotfs.v1.Link
+	(FileType)(0),             // 38: shotfs.v1.FileType
+	(*AttributeChange)(nil),   // 39: shotfs.v1.AttributeChange
+	(*LocationChange)(nil),    // 40: shotfs.v1.LocationChange
+	(*Lease)(nil),             // 41: shotfs.v1.Lease
+	(*SetNodeState)(nil),      // 42: shotfs.v1.SetNodeState
+	(*AddSite)(nil),           // 43: shotfs.v1.AddSite
+	(*SetPrefetchPins)(nil),   // 44: shotfs.v1.SetPrefetchPins
+	(*SnapshotEffect)(nil),    // 45: shotfs.v1.SnapshotEffect
+	(*Version)(nil),           // 46: shotfs.v1.Version
+	(*Chunk)(nil),             // 47: shotfs.v1.Chunk
+	(*Lock)(nil),              // 48: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 49: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 50: shotfs.v1.RequestId
+	(*SaveId)(nil),            // 51: shotfs.v1.SaveId
+	(*Error)(nil),             // 52: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
@@ -2908,67 +2953,70 @@ var file_record_proto_depIdxs = []int32{
 	7,  // 7: shotfs.v1.Command.stability:type_name -> shotfs.v1.StabilityCommand
 	9,  // 8: shotfs.v1.Command.install:type_name -> shotfs.v1.InstallCommand
 	8,  // 9: shotfs.v1.Command.export:type_name -> shotfs.v1.ExportCommand
-	31, // 10: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
-	13, // 11: shotfs.v1.ImportCommand.records:type_name -> shotfs.v1.Record
-	0,  // 12: shotfs.v1.TransferCommand.right:type_name -> shotfs.v1.Right
-	32, // 13: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
-	10, // 14: shotfs.v1.InstallCommand.begin:type_name -> shotfs.v1.InstallProgress
-	12, // 15: shotfs.v1.InstallCommand.page:type_name -> shotfs.v1.StatePage
-	11, // 16: shotfs.v1.InstallProgress.missing_ranges:type_name -> shotfs.v1.KeyRange
-	11, // 17: shotfs.v1.StatePage.keys:type_name -> shotfs.v1.KeyRange
-	15, // 18: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
-	14, // 19: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
-	33, // 20: shotfs.v1.Record.deferred_copies:type_name -> shotfs.v1.DeferredCopy
-	34, // 21: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
-	35, // 22: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
-	35, // 23: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
-	36, // 24: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
-	17, // 25: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
-	37, // 26: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
-	35, // 27: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
-	35, // 28: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
-	18, // 29: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
-	19, // 30: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
-	27, // 31: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
-	38, // 32: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
-	38, // 33: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
-	20, // 34: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
-	20, // 35: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
-	21, // 36: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
-	24, // 37: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
-	25, // 38: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
-	21, // 39: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
-	39, // 40: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
-	26, // 41: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
-	40, // 42: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
-	41, // 43: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
-	30, // 44: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
-	42, // 45: shotfs.v1.Effect.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
-	22, // 46: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
-	16, // 47: shotfs.v1.Effect.set_staging:type_name -> shotfs.v1.StagingEffect
-	23, // 48: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
-	43, // 49: shotfs.v1.Effect.snapshot:type_name -> shotfs.v1.SnapshotEffect
-	35, // 50: shotfs.v1.StagingEffect.link:type_name -> shotfs.v1.Link
-	36, // 51: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	44, // 52: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	45, // 53: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	0,  // 54: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
-	35, // 55: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	46, // 56: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	47, // 57: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	31, // 58: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	48, // 59: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	28, // 60: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	49, // 61: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
-	49, // 62: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	46, // 63: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	50, // 64: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	39, // 65: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	31, // 10: shotfs.v1.Command.exclude_sites:type_name -> shotfs.v1.ExcludedSites
+	32, // 11: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
+	13, // 12: shotfs.v1.ImportCommand.records:type_name -> shotfs.v1.Record
+	0,  // 13: shotfs.v1.TransferCommand.right:type_name -> shotfs.v1.Right
+	33, // 14: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
+	34, // 15: shotfs.v1.StabilityCommand.partial:type_name -> shotfs.v1.PartialStability
+	10, // 16: shotfs.v1.InstallCommand.begin:type_name -> shotfs.v1.InstallProgress
+	12, // 17: shotfs.v1.InstallCommand.page:type_name -> shotfs.v1.StatePage
+	11, // 18: shotfs.v1.InstallProgress.missing_ranges:type_name -> shotfs.v1.KeyRange
+	11, // 19: shotfs.v1.StatePage.keys:type_name -> shotfs.v1.KeyRange
+	15, // 20: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
+	14, // 21: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
+	35, // 22: shotfs.v1.Record.deferred_copies:type_name -> shotfs.v1.DeferredCopy
+	36, // 23: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
+	37, // 24: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
+	37, // 25: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
+	38, // 26: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
+	17, // 27: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
+	39, // 28: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
+	37, // 29: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
+	37, // 30: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
+	18, // 31: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
+	19, // 32: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
+	27, // 33: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
+	40, // 34: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
+	40, // 35: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
+	20, // 36: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
+	20, // 37: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
+	21, // 38: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
+	24, // 39: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
+	25, // 40: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
+	21, // 41: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
+	41, // 42: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
+	26, // 43: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
+	42, // 44: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
+	43, // 45: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
+	30, // 46: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
+	44, // 47: shotfs.v1.Effect.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	22, // 48: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
+	31, // 49: shotfs.v1.Effect.set_excluded_sites:type_name -> shotfs.v1.ExcludedSites
+	16, // 50: shotfs.v1.Effect.set_staging:type_name -> shotfs.v1.StagingEffect
+	23, // 51: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
+	45, // 52: shotfs.v1.Effect.snapshot:type_name -> shotfs.v1.SnapshotEffect
+	37, // 53: shotfs.v1.StagingEffect.link:type_name -> shotfs.v1.Link
+	38, // 54: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	46, // 55: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	47, // 56: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	0,  // 57: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
+	37, // 58: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	48, // 59: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	49, // 60: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	32, // 61: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	50, // 62: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	28, // 63: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	51, // 64: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
+	51, // 65: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	48, // 66: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	52, // 67: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	41, // 68: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2977,6 +3025,7 @@ func file_record_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_exclusion_proto_init()
 	file_meta_proto_init()
 	file_mutation_proto_init()
 	file_snapshot_proto_init()
@@ -2991,6 +3040,7 @@ func file_record_proto_init() {
 		(*Command_Stability)(nil),
 		(*Command_Install)(nil),
 		(*Command_Export)(nil),
+		(*Command_ExcludeSites)(nil),
 	}
 	file_record_proto_msgTypes[8].OneofWrappers = []any{
 		(*InstallCommand_Begin)(nil),
@@ -3024,6 +3074,7 @@ func file_record_proto_init() {
 		(*Effect_RetireSite)(nil),
 		(*Effect_SetPrefetchPins)(nil),
 		(*Effect_SetHolder)(nil),
+		(*Effect_SetExcludedSites)(nil),
 		(*Effect_SetStaging)(nil),
 		(*Effect_SettleDeparture)(nil),
 		(*Effect_RaiseSaveHorizon)(nil),

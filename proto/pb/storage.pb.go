@@ -69,6 +69,7 @@ type StoredInode struct {
 	SnapshotIds            []uint64             `protobuf:"varint,101,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`       // The snapshots of this directory, oldest first.
 	PreservedStateCount    uint32               `protobuf:"varint,102,opt,name=preserved_state_count,json=preservedStateCount,proto3" json:"preserved_state_count,omitempty"`
 	PreservedLinkCount     uint32               `protobuf:"varint,103,opt,name=preserved_link_count,json=preservedLinkCount,proto3" json:"preserved_link_count,omitempty"`
+	ExcludedVersions       *ExcludedVersions    `protobuf:"bytes,120,opt,name=excluded_versions,json=excludedVersions,proto3" json:"excluded_versions,omitempty"` // From cluster version 5.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -381,6 +382,13 @@ func (x *StoredInode) GetPreservedLinkCount() uint32 {
 		return x.PreservedLinkCount
 	}
 	return 0
+}
+
+func (x *StoredInode) GetExcludedVersions() *ExcludedVersions {
+	if x != nil {
+		return x.ExcludedVersions
+	}
+	return nil
 }
 
 // StoredRemovedLink locates the history entry of a hard link that was removed.
@@ -1123,6 +1131,7 @@ type StoredSite struct {
 	LastLeaseNumber uint64                 `protobuf:"varint,3,opt,name=last_lease_number,json=lastLeaseNumber,proto3" json:"last_lease_number,omitempty"`
 	NodeStates      map[string]NodeState   `protobuf:"bytes,4,rep,name=node_states,json=nodeStates,proto3" json:"node_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=shotfs.v1.NodeState"`
 	StreamId        []byte                 `protobuf:"bytes,15,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"` // From the hash of the first record of the site's stream whose format is at least 3.
+	Exclusions      []*Exclusion           `protobuf:"bytes,120,rep,name=exclusions,proto3" json:"exclusions,omitempty"`            // Those that this site has begun and not ended, by site.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1188,6 +1197,13 @@ func (x *StoredSite) GetNodeStates() map[string]NodeState {
 func (x *StoredSite) GetStreamId() []byte {
 	if x != nil {
 		return x.StreamId
+	}
+	return nil
+}
+
+func (x *StoredSite) GetExclusions() []*Exclusion {
+	if x != nil {
+		return x.Exclusions
 	}
 	return nil
 }
@@ -1354,7 +1370,8 @@ type StoredGarbage struct {
 	Inode         uint64                 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
 	FirstVersion  uint64                 `protobuf:"varint,4,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	LastVersion   uint64                 `protobuf:"varint,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	Site          uint32                 `protobuf:"varint,6,opt,name=site,proto3" json:"site,omitempty"` // The site of the record. It deletes the bucket's copy.
+	Site          uint32                 `protobuf:"varint,6,opt,name=site,proto3" json:"site,omitempty"`                                          // The site of the record. It deletes the bucket's copy.
+	ExcludedSites uint64                 `protobuf:"varint,120,opt,name=excluded_sites,json=excludedSites,proto3" json:"excluded_sites,omitempty"` // The deletion need not wait for these.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1448,13 @@ func (x *StoredGarbage) GetSite() uint32 {
 	return 0
 }
 
+func (x *StoredGarbage) GetExcludedSites() uint64 {
+	if x != nil {
+		return x.ExcludedSites
+	}
+	return 0
+}
+
 // StoredQueuedDeletion is an entry of the site's deletion queue.
 type StoredQueuedDeletion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1503,11 +1527,13 @@ type StoredLocalState struct {
 	LastDeletionSequence    uint64                 `protobuf:"varint,7,opt,name=last_deletion_sequence,json=lastDeletionSequence,proto3" json:"last_deletion_sequence,omitempty"`
 	TrimmedDeletionSequence uint64                 `protobuf:"varint,8,opt,name=trimmed_deletion_sequence,json=trimmedDeletionSequence,proto3" json:"trimmed_deletion_sequence,omitempty"`
 	DeletionCursors         map[string]uint64      `protobuf:"bytes,9,rep,name=deletion_cursors,json=deletionCursors,proto3" json:"deletion_cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	InstallProgress         *InstallProgress       `protobuf:"bytes,15,opt,name=install_progress,json=installProgress,proto3" json:"install_progress,omitempty"`       // Present while installing.
-	ArchiveEpoch            uint64                 `protobuf:"varint,40,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`               // The sequence of the fence after which the site was last rebuilt.
-	Offline                 *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                              // Present in offline mode.
-	RebuildPending          bool                   `protobuf:"varint,80,opt,name=rebuild_pending,json=rebuildPending,proto3" json:"rebuild_pending,omitempty"`         // The state is a checkpoint of the archive, and may lack a part of its log. From cluster version 4.
-	AwaitsSecondSite        bool                   `protobuf:"varint,81,opt,name=awaits_second_site,json=awaitsSecondSite,proto3" json:"awaits_second_site,omitempty"` // The only site has added others, and has let none of them serve yet. From cluster version 4.
+	InstallProgress         *InstallProgress       `protobuf:"bytes,15,opt,name=install_progress,json=installProgress,proto3" json:"install_progress,omitempty"`                                                                                                 // Present while installing.
+	ArchiveEpoch            uint64                 `protobuf:"varint,40,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`                                                                                                         // The sequence of the fence after which the site was last rebuilt.
+	Offline                 *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                                                                                                                        // Present in offline mode.
+	RebuildPending          bool                   `protobuf:"varint,80,opt,name=rebuild_pending,json=rebuildPending,proto3" json:"rebuild_pending,omitempty"`                                                                                                   // The state is a checkpoint of the archive, and may lack a part of its log. From cluster version 4.
+	AwaitsSecondSite        bool                   `protobuf:"varint,81,opt,name=awaits_second_site,json=awaitsSecondSite,proto3" json:"awaits_second_site,omitempty"`                                                                                           // The only site has added others, and has let none of them serve yet. From cluster version 4.
+	AbsentSites             uint64                 `protobuf:"varint,120,opt,name=absent_sites,json=absentSites,proto3" json:"absent_sites,omitempty"`                                                                                                           // Of the latest PartialStability.
+	PartialGarbageCursors   map[uint32][]byte      `protobuf:"bytes,121,rep,name=partial_garbage_cursors,json=partialGarbageCursors,proto3" json:"partial_garbage_cursors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Like garbage_cursors, for the garbage that does not wait for absent_sites.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1633,6 +1659,20 @@ func (x *StoredLocalState) GetAwaitsSecondSite() bool {
 	return false
 }
 
+func (x *StoredLocalState) GetAbsentSites() uint64 {
+	if x != nil {
+		return x.AbsentSites
+	}
+	return 0
+}
+
+func (x *StoredLocalState) GetPartialGarbageCursors() map[uint32][]byte {
+	if x != nil {
+		return x.PartialGarbageCursors
+	}
+	return nil
+}
+
 // StoredBacklogEntry is a chunk that awaits its DeferredCopy.
 type StoredBacklogEntry struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1722,7 +1762,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\x1a\x0esnapshot.proto\"\x89\f\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\x0emutation.proto\x1a\frecord.proto\x1a\x0esnapshot.proto\"\xd3\f\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1773,7 +1813,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x0esnapshot_epoch\x18d \x03(\x04R\rsnapshotEpoch\x12!\n" +
 	"\fsnapshot_ids\x18e \x03(\x04R\vsnapshotIds\x122\n" +
 	"\x15preserved_state_count\x18f \x01(\rR\x13preservedStateCount\x120\n" +
-	"\x14preserved_link_count\x18g \x01(\rR\x12preservedLinkCountB\x10\n" +
+	"\x14preserved_link_count\x18g \x01(\rR\x12preservedLinkCount\x12H\n" +
+	"\x11excluded_versions\x18x \x01(\v2\x1b.shotfs.v1.ExcludedVersionsR\x10excludedVersionsB\x10\n" +
 	"\x0e_staging_lease\"?\n" +
 	"\x11StoredRemovedLink\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x12\n" +
@@ -1829,7 +1870,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fcompleted_below\x18\x02 \x01(\x04R\x0ecompletedBelow\x12)\n" +
 	"\x10highest_sequence\x18\x03 \x01(\x04R\x0fhighestSequence\x12#\n" +
 	"\rhighest_inode\x18\x04 \x01(\x04R\fhighestInode\x12&\n" +
-	"\x0fhad_leased_keys\x18\x05 \x01(\bR\rhadLeasedKeys\"\xaf\x02\n" +
+	"\x0fhad_leased_keys\x18\x05 \x01(\bR\rhadLeasedKeys\"\xe5\x02\n" +
 	"\n" +
 	"StoredSite\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.shotfs.v1.SiteInfoR\x04info\x12\x12\n" +
@@ -1837,7 +1878,10 @@ const file_storage_proto_rawDesc = "" +
 	"\x11last_lease_number\x18\x03 \x01(\x04R\x0flastLeaseNumber\x12F\n" +
 	"\vnode_states\x18\x04 \x03(\v2%.shotfs.v1.StoredSite.NodeStatesEntryR\n" +
 	"nodeStates\x12\x1b\n" +
-	"\tstream_id\x18\x0f \x01(\fR\bstreamId\x1aS\n" +
+	"\tstream_id\x18\x0f \x01(\fR\bstreamId\x124\n" +
+	"\n" +
+	"exclusions\x18x \x03(\v2\x14.shotfs.v1.ExclusionR\n" +
+	"exclusions\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xb8\x02\n" +
@@ -1852,19 +1896,20 @@ const file_storage_proto_rawDesc = "" +
 	"\x11pending_snapshots\x18f \x03(\x04R\x10pendingSnapshots\"@\n" +
 	"\x0eStoredTrimMark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xd5\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xfc\x01\n" +
 	"\rStoredGarbage\x124\n" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12\x1c\n" +
 	"\tlocations\x18\x02 \x01(\x04R\tlocations\x12\x14\n" +
 	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12#\n" +
 	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x05 \x01(\x04R\vlastVersion\x12\x12\n" +
-	"\x04site\x18\x06 \x01(\rR\x04site\"\x90\x01\n" +
+	"\x04site\x18\x06 \x01(\rR\x04site\x12%\n" +
+	"\x0eexcluded_sites\x18x \x01(\x04R\rexcludedSites\"\x90\x01\n" +
 	"\x14StoredQueuedDeletion\x124\n" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12!\n" +
 	"\ffrom_volumes\x18\x02 \x01(\bR\vfromVolumes\x12\x1f\n" +
 	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
-	"fromBucket\"\xd2\x06\n" +
+	"fromBucket\"\xaf\b\n" +
 	"\x10StoredLocalState\x12!\n" +
 	"\ffenced_sites\x18\x01 \x01(\x04R\vfencedSites\x12\x1e\n" +
 	"\n" +
@@ -1880,13 +1925,18 @@ const file_storage_proto_rawDesc = "" +
 	"\rarchive_epoch\x18( \x01(\x04R\farchiveEpoch\x121\n" +
 	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x12'\n" +
 	"\x0frebuild_pending\x18P \x01(\bR\x0erebuildPending\x12,\n" +
-	"\x12awaits_second_site\x18Q \x01(\bR\x10awaitsSecondSite\x1aA\n" +
+	"\x12awaits_second_site\x18Q \x01(\bR\x10awaitsSecondSite\x12!\n" +
+	"\fabsent_sites\x18x \x01(\x04R\vabsentSites\x12n\n" +
+	"\x17partial_garbage_cursors\x18y \x03(\v26.shotfs.v1.StoredLocalState.PartialGarbageCursorsEntryR\x15partialGarbageCursors\x1aA\n" +
 	"\x13GarbageCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aB\n" +
 	"\x14DeletionCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aH\n" +
+	"\x1aPartialGarbageCursorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcd\x01\n" +
 	"\x12StoredBacklogEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12&\n" +
@@ -1907,7 +1957,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_storage_proto_goTypes = []any{
 	(*StoredInode)(nil),          // 0: shotfs.v1.StoredInode
 	(*StoredRemovedLink)(nil),    // 1: shotfs.v1.StoredRemovedLink
@@ -1931,47 +1981,53 @@ var file_storage_proto_goTypes = []any{
 	nil,                          // 19: shotfs.v1.StoredSite.NodeStatesEntry
 	nil,                          // 20: shotfs.v1.StoredLocalState.GarbageCursorsEntry
 	nil,                          // 21: shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	(FileType)(0),                // 22: shotfs.v1.FileType
-	(*Xattr)(nil),                // 23: shotfs.v1.Xattr
-	(*Inode)(nil),                // 24: shotfs.v1.Inode
-	(*Chunk)(nil),                // 25: shotfs.v1.Chunk
-	(*Version)(nil),              // 26: shotfs.v1.Version
-	(*Lease)(nil),                // 27: shotfs.v1.Lease
-	(*SiteInfo)(nil),             // 28: shotfs.v1.SiteInfo
-	(*ChunkDeletion)(nil),        // 29: shotfs.v1.ChunkDeletion
-	(*InstallProgress)(nil),      // 30: shotfs.v1.InstallProgress
-	(*OfflineState)(nil),         // 31: shotfs.v1.OfflineState
-	(NodeState)(0),               // 32: shotfs.v1.NodeState
+	nil,                          // 22: shotfs.v1.StoredLocalState.PartialGarbageCursorsEntry
+	(FileType)(0),                // 23: shotfs.v1.FileType
+	(*Xattr)(nil),                // 24: shotfs.v1.Xattr
+	(*ExcludedVersions)(nil),     // 25: shotfs.v1.ExcludedVersions
+	(*Inode)(nil),                // 26: shotfs.v1.Inode
+	(*Chunk)(nil),                // 27: shotfs.v1.Chunk
+	(*Version)(nil),              // 28: shotfs.v1.Version
+	(*Lease)(nil),                // 29: shotfs.v1.Lease
+	(*SiteInfo)(nil),             // 30: shotfs.v1.SiteInfo
+	(*Exclusion)(nil),            // 31: shotfs.v1.Exclusion
+	(*ChunkDeletion)(nil),        // 32: shotfs.v1.ChunkDeletion
+	(*InstallProgress)(nil),      // 33: shotfs.v1.InstallProgress
+	(*OfflineState)(nil),         // 34: shotfs.v1.OfflineState
+	(NodeState)(0),               // 35: shotfs.v1.NodeState
 }
 var file_storage_proto_depIdxs = []int32{
-	22, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
+	23, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
 	7,  // 1: shotfs.v1.StoredInode.first_extent:type_name -> shotfs.v1.StoredExtent
-	23, // 2: shotfs.v1.StoredInode.xattrs:type_name -> shotfs.v1.Xattr
+	24, // 2: shotfs.v1.StoredInode.xattrs:type_name -> shotfs.v1.Xattr
 	6,  // 3: shotfs.v1.StoredInode.deletion:type_name -> shotfs.v1.StoredDeletion
 	2,  // 4: shotfs.v1.StoredInode.history:type_name -> shotfs.v1.StoredHistory
 	1,  // 5: shotfs.v1.StoredInode.removed_links:type_name -> shotfs.v1.StoredRemovedLink
-	4,  // 6: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
-	24, // 7: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
-	25, // 8: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
-	8,  // 9: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
-	26, // 10: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
-	27, // 11: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
-	28, // 12: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
-	19, // 13: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
-	12, // 14: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
-	29, // 15: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
-	29, // 16: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
-	20, // 17: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	21, // 18: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	30, // 19: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
-	31, // 20: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
-	25, // 21: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
-	32, // 22: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	25, // 6: shotfs.v1.StoredInode.excluded_versions:type_name -> shotfs.v1.ExcludedVersions
+	4,  // 7: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
+	26, // 8: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
+	27, // 9: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
+	8,  // 10: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
+	28, // 11: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
+	29, // 12: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
+	30, // 13: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
+	19, // 14: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
+	31, // 15: shotfs.v1.StoredSite.exclusions:type_name -> shotfs.v1.Exclusion
+	12, // 16: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
+	32, // 17: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
+	32, // 18: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
+	20, // 19: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	21, // 20: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	33, // 21: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
+	34, // 22: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
+	22, // 23: shotfs.v1.StoredLocalState.partial_garbage_cursors:type_name -> shotfs.v1.StoredLocalState.PartialGarbageCursorsEntry
+	27, // 24: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
+	35, // 25: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1980,6 +2036,7 @@ func file_storage_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_exclusion_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
 	file_snapshot_proto_init()
@@ -1995,7 +2052,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

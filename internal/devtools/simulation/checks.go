@@ -164,19 +164,27 @@ func (s *simulation) checkTrustedSites() {
 
 // checkState checks the namespace's invariants, which exclude cycles, and that every listed copy exists.
 func (s *site) checkState() {
-	view := s.getView()
-	if err := view.CheckInvariants(context.Background()); err != nil {
+	if err := s.getView().CheckInvariants(context.Background()); err != nil {
 		s.failf("site %d: %w", s.id, err)
 	}
+	s.checkCopies()
+}
+
+func (s *site) checkCopies() {
+	view := s.getView()
 	for _, inode := range s.listInodes() {
 		current, retained, err := view.ListChunks(core.InodeID(inode.GetId()))
 		s.checkError(err)
 		for _, chunk := range slices.Concat(current, retained) {
 			for location := range core.GetLocations(chunk).Without(core.LocationInline).All() {
 				wasErased := location.IsSite() && s.getSite(core.SiteID(location)).hasLostState()
-				if s.copies[copyKey{location, string(chunk.GetId())}] == nil && !wasErased {
+				if s.copies[copyKey{location, string(chunk.GetId())}] != nil || wasErased {
+					continue
+				}
+				if s.needsCopies(core.InodeID(inode.GetId()), chunk) {
 					s.failf("site %d references chunk %x at location %d, which has no copy", s.id, chunk.GetId(), location)
 				}
+				s.counts["hidden reference to a deleted copy"]++
 			}
 		}
 	}

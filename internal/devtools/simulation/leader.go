@@ -60,6 +60,7 @@ func (s *site) electLeader() {
 		PreviousPeers:    previousPeers,
 		PreviousPeersAge: previousPeersAge,
 		RecordRetention:  s.recordRetention,
+		ExclusionTimeout: s.exclusionTimeout,
 		Logger:           s.logger.With("engine", s.id),
 	})
 	s.checkError(err)

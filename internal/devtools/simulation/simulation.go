@@ -63,6 +63,7 @@ func newRaiseClusterVersion() *pb.Mutation {
 type simulation struct {
 	network
 	history
+	exclusionSettings
 
 	random    *rand.Rand
 	logger    *slog.Logger

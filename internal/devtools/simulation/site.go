@@ -119,6 +119,7 @@ func (s *site) commitCommand(command *pb.Command) *namespace.Result {
 		s.countEvent("installation", "site", s.id)
 	}
 	s.checkOfflineCommand(command, result)
+	s.checkExclusionCommand(command, result)
 	if command.GetImport() == nil {
 		for _, record := range result.Records {
 			s.checkEmittedRecord(record)

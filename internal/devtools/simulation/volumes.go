@@ -131,12 +131,16 @@ func (s *site) deleteCopy(key copyKey, reason string) {
 	namesCopy := func(chunk *pb.Chunk) bool {
 		return string(chunk.GetId()) == key.chunk && core.GetLocations(chunk).Contains(key.location)
 	}
+	// The pins of an excluded site hold back nothing, but a client that has a chunk's inline bytes needs no copy.
+	pinsCopy := func(chunk *pb.Chunk) bool {
+		return namesCopy(chunk) && (s.exclusionTimeout == 0 || len(chunk.GetInlineData()) == 0)
+	}
 	for _, other := range s.listTrustedSites() {
-		if chunk, _, err := other.getView().FindChunk(core.ChunkID([]byte(key.chunk))); err == nil && namesCopy(chunk) {
+		if chunk, inode, err := other.getView().FindChunk(core.ChunkID([]byte(key.chunk))); err == nil && namesCopy(chunk) && other.needsCopies(inode, chunk) {
 			s.failf("%s by site %d of chunk %x at location %d, which site %d references", reason, s.id, key.chunk, key.location, other.id)
 		}
 		for _, reader := range other.clients {
-			if _, err := other.getView().GetLease(core.LeaseID(reader.lease.GetId())); err == nil && slices.ContainsFunc(reader.pinned.GetVersion().GetChunks(), namesCopy) {
+			if _, err := other.getView().GetLease(core.LeaseID(reader.lease.GetId())); err == nil && slices.ContainsFunc(reader.pinned.GetVersion().GetChunks(), pinsCopy) {
 				s.failf("%s by site %d of chunk %x at location %d, which a client of site %d has pinned", reason, s.id, key.chunk, key.location, other.id)
 			}
 		}

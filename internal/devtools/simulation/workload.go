@@ -83,7 +83,7 @@ func (c *client) startOperation() {
 	case choice < 8:
 		c.submitMutation(newSetOwner(drawElement(c.simulation, c.sites), c.drawDirectory(), c.drawDirectory()), c.scheduleOperation)
 	case choice < 11:
-		c.pinned = c.findInode(c.drawLink())
+		c.pinned = c.openFile(c.drawLink())
 		c.scheduleOperation(nil, nil)
 	case choice < 25:
 		c.changeLocations(c.findInode(c.drawLink()))

@@ -52,6 +52,8 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 		t.setPrefetchPins(change.SetPrefetchPins)
 	case *pb.Effect_Snapshot:
 		t.applySnapshotEffect(change.Snapshot)
+	case *pb.Effect_SetExcludedSites:
+		t.setExcludedSites(change.SetExcludedSites)
 	case *pb.Effect_AddSite:
 		t.addSite(change.AddSite)
 	case *pb.Effect_RetireSite:
@@ -78,6 +80,7 @@ func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 		t.markHardLinked(node, change.MarkHardLinked)
 	case *pb.Effect_AddVersion:
 		t.addVersion(node, change.AddVersion)
+		t.updateExcludedVersions(node, change.AddVersion.GetVersion())
 	case *pb.Effect_Delete:
 		t.deleteInode(node, change.Delete)
 	case *pb.Effect_Undelete:

@@ -61,7 +61,7 @@ func (v *View) MayHaveForbiddenGarbage(vector core.Vector) (bool, error) {
 
 // addGarbage queues subject until the current record is stable.
 func (t *transaction) addGarbage(subject []byte, garbage *pb.StoredGarbage) {
-	garbage.Site = t.record.Site
+	garbage.Site, garbage.ExcludedSites = t.record.Site, uint64(t.findSitesExcludedFromGarbage(garbage))
 	prefix := tableGarbage.makeKey(uint64(garbage.Site), t.record.Position)
 	t.writeBytes(makeSubjectKey(subject), prefix)
 	t.writeMessage(append(prefix, subject...), garbage)
@@ -83,13 +83,23 @@ func (t *transaction) advanceStability(command *pb.StabilityCommand) error {
 			pins[pin.GetInode()] = append(pins[pin.GetInode()], pin.GetVersionNumber())
 		}
 	}
-	collector := garbageCollector{transaction: t, pins: pins, bound: stable.Min(command.GetPinVector())}
-	if collector.collectStream(pinnedStream, tableGarbage.makeKey(uint64(pinnedStream)+1)) {
+	partial := command.GetPartial()
+	if partial.GetAbsentSites() != local.AbsentSites || local.PartialGarbageCursors == nil {
+		local.AbsentSites, local.PartialGarbageCursors = partial.GetAbsentSites(), map[uint32][]byte{}
+	}
+	collector := garbageCollector{
+		transaction: t, pins: pins, bound: stable.Min(command.GetPinVector()),
+		absentSites: partial.GetAbsentSites(), partialBound: t.machine.vector.Min(partial.GetVector()),
+	}
+	if collector.collectStream(pinnedStream, tableGarbage.makeKey(uint64(pinnedStream)+1), false) {
 		delete(local.GarbageCursors, uint32(pinnedStream))
 	}
 	for _, stored := range t.loadSettings().Sites {
 		site := core.SiteID(stored.Info.Id)
-		isCollected := collector.collectStream(site, tableGarbage.makeKey(uint64(site), collector.bound.Get(site)+1))
+		isCollected := collector.collectStream(site, tableGarbage.makeKey(uint64(site), collector.bound.Get(site)+1), false)
+		if partial != nil {
+			isCollected = collector.collectStream(site, tableGarbage.makeKey(uint64(site), collector.partialBound.Get(site)+1), true) && isCollected
+		}
 		isTrimmed := t.trimStream(site, stable.Get(site), command.GetTrimBeforeTime())
 		t.result.MoreGarbage = t.result.MoreGarbage || !isCollected || !isTrimmed
 	}
@@ -105,14 +115,23 @@ type garbageCollector struct {
 	*transaction
 	pins  pinSet
 	bound core.Vector
+	// partialBound also applies to the garbage from which all of absentSites are excluded.
+	absentSites  uint64
+	partialBound core.Vector
+}
+
+func (c garbageCollector) isPartiallyCollectable(garbage *pb.StoredGarbage) bool {
+	return c.absentSites != 0 && c.absentSites&^garbage.ExcludedSites == 0
 }
 
 // collectStream processes a queue from its cursor, and reports whether it reached end.
-func (c garbageCollector) collectStream(stream core.SiteID, end []byte) bool {
+// If isPartial, it has a cursor of its own, and leaves the garbage that waits for absentSites in the queue.
+func (c garbageCollector) collectStream(stream core.SiteID, end []byte, isPartial bool) bool {
 	cursors := c.loadLocalState().GarbageCursors
-	start, hasCursor := cursors[uint32(stream)]
-	if !hasCursor {
-		start = tableGarbage.makeKey(uint64(stream))
+	start := slices.MaxFunc([][]byte{tableGarbage.makeKey(uint64(stream)), cursors[uint32(stream)]}, bytes.Compare)
+	if isPartial {
+		cursors = c.loadLocalState().PartialGarbageCursors
+		start = slices.MaxFunc([][]byte{start, cursors[uint32(stream)]}, bytes.Compare)
 	}
 	count := 0
 	for key, value := range c.scanRange(start, end) {
@@ -128,7 +147,7 @@ func (c garbageCollector) collectStream(stream core.SiteID, end []byte) bool {
 		if garbage := decodeMessage[pb.StoredGarbage](c.View, value); c.isCollectable(garbage, getKeyNumber(originalKey, 1)) {
 			c.deleteKey(key)
 			c.disposeGarbage(originalKey, garbage)
-		} else if stream != pinnedStream {
+		} else if stream != pinnedStream && (!isPartial || c.isPartiallyCollectable(garbage)) {
 			c.deleteKey(key)
 			c.writeBytes(append(tableGarbage.makeKey(uint64(pinnedStream)), key...), value)
 		}
@@ -138,7 +157,9 @@ func (c garbageCollector) collectStream(stream core.SiteID, end []byte) bool {
 
 // isCollectable checks position too, because a later pin report can be older than the one that found the pin.
 func (c garbageCollector) isCollectable(garbage *pb.StoredGarbage, position uint64) bool {
-	return position <= c.bound.Get(core.SiteID(garbage.Site)) && !slices.ContainsFunc(c.pins[garbage.Inode], func(number uint64) bool {
+	site := core.SiteID(garbage.Site)
+	isStable := position <= c.bound.Get(site) || c.isPartiallyCollectable(garbage) && position <= c.partialBound.Get(site)
+	return isStable && !slices.ContainsFunc(c.pins[garbage.Inode], func(number uint64) bool {
 		return garbage.FirstVersion <= number && number&^core.PinLaterVersions <= garbage.LastVersion
 	})
 }

@@ -91,6 +91,7 @@ func (t *transaction) installState(command *pb.InstallCommand) error {
 		t.deleteKey(tableSettings.makeKey())
 		t.deleteKey(tableVector.makeKey())
 		local.InstallProgress, local.Recovering, local.StableVector, local.GarbageCursors = proto.CloneOf(step.Begin), true, nil, nil
+		local.AbsentSites, local.PartialGarbageCursors = 0, nil
 		local.RebuildPending = core.SiteID(step.Begin.Source) == t.machine.site && step.Begin.Format >= core.ClusterVersion4
 		t.discardBacklog()
 		t.result.InstallBegan = true

@@ -23,13 +23,11 @@ type pendingRead struct {
 	done    chan struct{}
 }
 
-// Query answers queries from state that includes every change that any client
-// of the site had seen when Query was called. The error of a single query is in
-// its answer. Every answer was current at the returned Raft index or a later one.
+// queryOnce is one attempt of Query.
 //
 // One batch is in flight at a time. A call joins only a batch that has not been
 // sent: an earlier barrier could precede a change that the caller knows of.
-func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer, uint64, error) {
+func (c *Client) queryOnce(ctx context.Context, queries []*pb.Query) ([]*pb.Answer, uint64, error) {
 	if len(queries) > core.MaxQueryCount {
 		return nil, 0, core.Errorf(core.KindInvalid, "%d queries exceed the limit of %d", len(queries), core.MaxQueryCount)
 	}

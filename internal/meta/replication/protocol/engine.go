@@ -67,6 +67,8 @@ type Options struct {
 	Incarnation uint64 // Random and nonzero: a restored site repeats terms.
 	// RecordRetention is how long a stable record remains, for watchers that resume from a cursor.
 	RecordRetention time.Duration
+	// ExclusionTimeout is the silence after which deletion stops waiting for a site. Zero selects the default.
+	ExclusionTimeout time.Duration
 	// PreviousPeers is a recent GetPeerStatus of the previous leader, if known. Without it,
 	// each election would delay the errors of an outage by core.OutageTimeout.
 	PreviousPeers    []*pb.PeerStatus
@@ -137,6 +139,7 @@ func NewEngine(options Options) (*Engine, error) {
 	e.recovery.importsPaused = e.state.recovering
 	e.startLoop("return borrowed objects", (*task).returnBorrowedObjects)
 	e.startLoop("advance stability", new(stabilityTracker).advanceStability)
+	e.startLoop("update exclusions", (*task).updateExclusions)
 	e.startLoop("recover site", (*task).recoverSite)
 	e.offline.unprotectedPosition = e.state.applied.Get(e.Site)
 	e.startLoop("end offline mode", (*task).endOfflineMode)

@@ -212,6 +212,9 @@ func (t *task) finishRecovery() error {
 		return core.Errorf(core.KindUnreachable, "a new site serves only once every other site has applied its addition")
 	}
 	members := t.state.members
+	if err := t.catchUpAsNewSite(); err != nil {
+		return err
+	}
 	if err := t.verifyRecovery(t.state.fenced, true); err != nil {
 		t.recovery.failure = err
 		_ = t.sleep(stabilityInterval) // It spaces the surveys, and err is the better cause.

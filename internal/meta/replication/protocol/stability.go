@@ -37,7 +37,11 @@ func (s *stabilityTracker) advanceStability(t *task) error {
 	for site := range t.getActivePeers().all() {
 		t.sendEnvelope(site, &pb.Envelope{Channel: bulkChannel, Body: &pb.Envelope_StabilityReport{StabilityReport: report}})
 	}
-	command := t.combineReports(report)
+	command := t.combineReports(report, t.state.members.without(t.Site))
+	if partial, pins := t.combinePartialReports(report); partial != nil {
+		command = cmp.Or(command, &pb.StabilityCommand{Pins: pins}) // The pins of all members include these.
+		command.Partial = partial
+	}
 	if command == nil || proto.Equal(command, s.committed) && t.uptime-s.commitTime < idleStabilityInterval {
 		return nil
 	}
@@ -56,11 +60,11 @@ func (s *stabilityTracker) advanceStability(t *task) error {
 	return nil
 }
 
-// combineReports returns nil unless every member has reported. A fenced site still
+// combineReports returns nil unless each of sites has reported. A fenced site still
 // counts, so it holds back deletion until its retirement has been applied.
-func (e *Engine) combineReports(own *pb.StabilityReport) *pb.StabilityCommand {
+func (e *Engine) combineReports(own *pb.StabilityReport, sites siteSet) *pb.StabilityCommand {
 	stable, pinVector, pins := core.Vector(own.GetAppliedVector()), core.Vector(own.GetPinVector()), slices.Clone(own.GetPins())
-	for site := range e.state.members.without(e.Site).all() {
+	for site := range sites.all() {
 		report := e.getCoveredReport(site)
 		if report == nil {
 			return nil

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -17,6 +18,7 @@ type siteState struct {
 	// members are the sites that are not retired. fenced includes the retired sites, and
 	// fences that are not committed yet.
 	members, retired, fenced siteSet
+	excluded                 siteSet // By this site. See updateExclusions.
 	recovering               bool
 	incomplete               bool // The site has no state, or part of a peer's. Implies recovering.
 	offline                  bool
@@ -80,12 +82,14 @@ func (e *Engine) formatSiteNames(sites siteSet) string {
 func (e *Engine) loadState() error {
 	return e.Environment.View(func(view *namespace.View) error {
 		status, err := view.GetStatus()
-		if err == nil {
-			fenced := e.state.fenced
-			e.state = newSiteState(status)
-			e.state.fenced |= fenced
+		excluded, excludedErr := view.GetExcludedSites(e.Site)
+		if err := cmp.Or(err, excludedErr); err != nil {
+			return err
 		}
-		return err
+		fenced := e.state.fenced
+		e.state = newSiteState(status)
+		e.state.fenced, e.state.excluded = e.state.fenced|fenced, siteSet(excluded)
+		return nil
 	})
 }
 

@@ -1,0 +1,160 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// exclusionSettings are zero in a run with the production timeout, which exceeds faultDuration.
+type exclusionSettings struct {
+	exclusionTimeout time.Duration // Of the leaders that are elected from now on.
+	// showsHiddenVersions breaks the protocol, to prove that the checks notice.
+	showsHiddenVersions bool
+}
+
+// setExclusionTimeout replaces every leader.
+func (s *simulation) setExclusionTimeout(timeout time.Duration) {
+	s.exclusionTimeout = timeout
+	for _, changed := range s.sites {
+		changed.replaceLeader()()
+	}
+}
+
+// startExclusionFaults adds cuts that outlast the exclusion timeout and the retention, and slow catch-ups that stop at many intermediate states.
+func (s *simulation) startExclusionFaults() {
+	s.setExclusionTimeout(drawElement(s, []time.Duration{1500 * time.Millisecond, 3 * time.Second, core.OutageTimeout + time.Second}))
+	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool {
+		if segment := envelope.GetSegment(); segment != nil && envelope.GetChannel() != 0 && !s.workloadStopped {
+			segment.Records = segment.Records[:min(len(segment.Records), 1+s.random.IntN(40))]
+		}
+		return false
+	}
+	var startCut func()
+	startCut = func() {
+		if !s.faultsStopped {
+			duration := s.exclusionTimeout + s.drawDuration(faultDuration/2)
+			s.scheduleEvent(duration, s.injectLongCut())
+			s.scheduleEvent(duration/2+s.drawDuration(duration), startCut)
+		}
+	}
+	s.scheduleEvent(s.drawDuration(2*time.Second), startCut)
+	for _, writer := range s.sites {
+		writer.startOverwrites()
+	}
+}
+
+func (s *simulation) injectLongCut() (heal func()) {
+	first, second, third := drawElement(s, s.sites).id, drawElement(s, s.sites).id, drawElement(s, s.sites).id
+	separate := func(side ...core.SiteID) func(link) bool {
+		return func(path link) bool { return slices.Contains(side, path.from) != slices.Contains(side, path.to) }
+	}
+	cuts := []struct {
+		name  string
+		isCut func(link) bool
+	}{
+		{"long isolation", separate(first)},
+		{"long cut of a site's output", func(path link) bool { return path.from == first }},
+		{"long cut of a site's input", func(path link) bool { return path.to == first }},
+		{"long cut with input through one relay", func(path link) bool { return separate(first)(path) && path != link{second, first} }},
+		{"long cut of two sites together", separate(first, second)},
+		{"long cut of two sites apart", func(path link) bool { return separate(first)(path) || separate(second)(path) }},
+		{"long partition", separate(first, second, third)},
+	}
+	cut := drawElement(s, cuts)
+	s.countEvent(cut.name, "sites", []core.SiteID{first, second, third})
+	return s.cutLinksWhere(cut.isCut)
+}
+
+// startOverwrites adds a client that keeps replacing one file of a fixture, and one that keeps opening such files.
+func (s *site) startOverwrites() {
+	const name = "frame"
+	writer, reader := &client{site: s}, &client{site: s}
+	s.clients = append(s.clients, writer, reader)
+	s.scheduleRepeatedly(2*maxThinkTime, func() bool {
+		for _, active := range []*client{writer, reader} {
+			switch {
+			case s.workloadStopped || s.destroyed:
+				active.abandonLease()
+			case s.isServing() && active.lease == nil:
+				active.requestLease()
+			}
+		}
+		if s.isServing() && writer.lease != nil && int(s.id) <= len(s.fixtures) {
+			link := newLink(drawElement(s.simulation, []core.InodeID{s.fixtures[s.id-1], s.fixtures[s.id-1], s.fixtures[0]}), name)
+			writer.submitRequest(writer.newCommit(link, pb.CommitMode_COMMIT_MODE_REPLACE, s.findInode(link).GetVersion(), writer.uploadChunk()), ignoreOutcome)
+		}
+		if s.isServing() && reader.lease != nil && s.drawChance(0.2) {
+			reader.pinned = s.openFile(newLink(drawElement(s.simulation, s.fixtures), name))
+		}
+		return !s.workloadStopped && !s.destroyed
+	})
+}
+
+// requestLease ends a lease that arrives after another, or after the workload.
+func (c *client) requestLease() {
+	c.submitMutation(newGrantLease(), func(result *pb.MutationResult, _ error) {
+		if c.lease == nil && !c.workloadStopped {
+			c.lease = result.GetLease()
+		} else {
+			(&client{site: c.site, lease: result.GetLease()}).abandonLease()
+		}
+	})
+}
+
+func (s *site) isExcluded() bool {
+	id, err := s.getView().GetExclusionID(s.id)
+	s.checkError(err)
+	return id != 0
+}
+
+// isHidden reports whether a meta node of this site would refuse to show a version.
+func (s *site) isHidden(inode uint64, version *pb.Version) bool {
+	isHidden, err := s.getView().IsVersionHidden(s.id, core.InodeID(inode), version.GetNumber())
+	s.checkError(err)
+	return isHidden && !s.showsHiddenVersions
+}
+
+// openFile is findInode as a client sees it.
+func (s *site) openFile(link *pb.Link) *pb.Inode {
+	if inode := s.findInode(link); !s.isHidden(inode.GetId(), inode.GetVersion()) {
+		return inode
+	}
+	s.counts["hidden version"]++
+	return nil
+}
+
+// needsCopies reports whether a client of this site could ask for a copy of chunk, which inode names.
+func (s *site) needsCopies(inode core.InodeID, chunk *pb.Chunk) bool {
+	if !s.isExcluded() {
+		return true
+	}
+	versions, err := s.getView().ListVersions(inode, true)
+	s.checkError(err)
+	return !hasInlineBytes(chunk) && slices.ContainsFunc(versions, func(version *pb.Version) bool {
+		namesChunk := slices.ContainsFunc(version.GetChunks(), func(other *pb.Chunk) bool { return bytes.Equal(other.GetId(), chunk.GetId()) })
+		return namesChunk && !s.isHidden(uint64(inode), version)
+	})
+}
+
+func hasInlineBytes(chunk *pb.Chunk) bool {
+	return core.GetLocations(chunk).Contains(core.LocationInline)
+}
+
+// checkExclusionCommand checks every state of a site that is excluded, and the first one after that.
+func (s *site) checkExclusionCommand(command *pb.Command, result *namespace.Result) {
+	if s.exclusionTimeout == 0 {
+		return
+	}
+	if command.GetExcludeSites() != nil && len(result.Records) > 0 {
+		s.countEvent("change of exclusions", "site", s.id, "excluded", command.GetExcludeSites().GetSites())
+	}
+	mayShowMore := command.GetRecovery() != nil || command.GetImport() != nil && (result.ControlChanged || s.isExcluded())
+	if mayShowMore && slices.Contains(s.listTrustedSites(), s) {
+		s.checkCopies()
+	}
+}

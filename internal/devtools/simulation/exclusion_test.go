@@ -1,0 +1,193 @@
+package simulation
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// exclusionDuration is the time within which the connected sites must exclude a site that is cut off.
+const exclusionDuration = time.Minute
+
+func TestExclusionSeeds(t *testing.T) {
+	runSeeds(t, func(seed uint64, logger *slog.Logger) (Summary, error) {
+		return runSeedWith(seed, logger, func(s *simulation) {
+			s.startExclusionFaults()
+			if seed%3 == 0 {
+				s.startOfflineFaults()
+			}
+			if seed%4 == 0 {
+				s.createBucket()
+			}
+		})
+	})
+}
+
+func TestChecksNoticeASiteThatShowsHiddenVersions(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 3, newLogger(t))
+	defer s.close()
+	s.createFixtures()
+	s.setExclusionTimeout(2 * time.Second)
+	s.showsHiddenVersions = true
+	heal := s.isolateSite(s.sites[2])
+	s.sites[0].startOverwrites()
+	s.runFor(collectionDuration)
+	require.NoError(t, s.violation)
+	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool {
+		if segment := envelope.GetSegment(); len(segment.GetRecords()) > 0 {
+			segment.Records = segment.Records[:1]
+		}
+		return false
+	}
+	heal()
+	s.runFor(collectionDuration)
+	require.ErrorContains(t, s.violation, "site 3 references chunk")
+}
+
+// overwriteFile saves two versions, and returns the chunk of the first. No copy is at one of absent.
+func (a actor) overwriteFile(name string, absent ...actor) *pb.Chunk {
+	chunk := a.saveFileWithout(name, absent...)
+	a.saveFileWithout(name, absent...)
+	return chunk
+}
+
+func (a actor) saveFileWithout(name string, absent ...actor) *pb.Chunk {
+	link, chunk := newLink(a.directory, name), a.uploadChunk()
+	for index := 0; index < len(absent); index++ {
+		if core.GetLocations(chunk).Contains(absent[index].id.Location()) {
+			chunk, index = a.uploadChunk(), -1
+		}
+	}
+	a.requireSuccess(a.newCommit(link, pb.CommitMode_COMMIT_MODE_REPLACE, a.findInode(link).GetVersion(), chunk))
+	return chunk
+}
+
+func (s *scenario) countCopies(chunk *pb.Chunk) (count int) {
+	for location := range core.GetLocations(chunk).All() {
+		if s.copies[copyKey{location, string(chunk.GetId())}] != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func TestVersionsWrittenDuringAnExclusionAreDeleted(t *testing.T) {
+	s := newScenario(t)
+	before := s.lon.saveFileWithout("frame", s.van)
+	heal := s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	deleted, pinned := s.lon.overwriteFile("frame", s.van), s.lon.saveFileWithout("open", s.van)
+	s.runFor(time.Second)
+	s.mum.pinned = s.mum.openFile(newLink(s.lon.directory, "open"))
+	s.lon.saveFileWithout("open", s.van)
+	s.runFor(collectionDuration)
+	require.Equal(t, []int{2, 0, 2}, []int{s.countCopies(before), s.countCopies(deleted), s.countCopies(pinned)})
+
+	s.mum.pinned = nil
+	s.lon.replaceLeader()()
+	deleted = s.lon.overwriteFile("frame", s.van)
+	s.runFor(collectionDuration)
+	require.Equal(t, []int{2, 0, 0}, []int{s.countCopies(before), s.countCopies(deleted), s.countCopies(pinned)})
+
+	heal()
+	s.runFor(collectionDuration)
+	require.Zero(t, s.countCopies(before))
+	require.NotNil(t, s.van.openFile(newLink(s.lon.directory, "frame")))
+}
+
+func TestReturningSiteHidesOnlyChunksWrittenDuringItsExclusion(t *testing.T) {
+	s := newScenario(t)
+	s.lon.saveFileWithout("unchanged", s.van)
+	heal := s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	s.lon.saveFileWithout("changed", s.van)
+	s.lon.createFiles(s.lon.directory, 100)
+	s.limitImportRate(s.lon, s.van, 10)
+	heal()
+	s.runFor(3 * time.Second)
+	require.NotNil(t, s.van.findInode(newLink(s.lon.directory, "changed")))
+	for name, isShown := range map[string]bool{"unchanged": true, "changed": false, "0": true} {
+		require.Equal(t, isShown, s.van.openFile(newLink(s.lon.directory, name)) != nil, name)
+	}
+	s.runFor(collectionDuration)
+	require.NotNil(t, s.van.openFile(newLink(s.lon.directory, "changed")))
+}
+
+func TestGarbageWaitsForASiteThatWasExcludedAfterItsChunkWasAdded(t *testing.T) {
+	s := newScenario(t)
+	s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	seen := s.lon.saveFileWithout("frame", s.van, s.syd)
+	s.runFor(time.Second)
+	heal := s.isolateSite(s.syd.site)
+	s.runFor(exclusionDuration)
+	unseen := s.lon.overwriteFile("frame", s.van, s.syd)
+	s.runFor(collectionDuration)
+	require.Equal(t, []int{2, 0}, []int{s.countCopies(seen), s.countCopies(unseen)})
+	heal()
+	s.runFor(collectionDuration)
+	require.Zero(t, s.countCopies(seen))
+}
+
+func TestSiteDeletesNothingThatOnlyItHasReleased(t *testing.T) {
+	s := newScenario(t)
+	s.cutLinksWhere(func(path link) bool { return (path.from <= s.van.id) != (path.to <= s.van.id) })
+	s.runFor(exclusionDuration)
+	deleted := s.lon.overwriteFile("frame", s.mum, s.syd)
+	s.runFor(collectionDuration)
+	require.Zero(t, s.countCopies(deleted), "each half of a symmetric partition deletes")
+
+	kept := s.lon.overwriteFile("frame", s.mum, s.syd)
+	s.isolateSite(s.lon.site)
+	s.runFor(2 * exclusionDuration)
+	require.Equal(t, 2, s.countCopies(kept))
+}
+
+func TestSiteIsNotExcludedFromWhatItsClientWrote(t *testing.T) {
+	s := newScenario(t)
+	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool {
+		return core.SiteID(envelope.GetSource()) == s.van.id && envelope.GetRequest() == nil
+	}
+	s.runFor(exclusionDuration)
+	s.lon.saveFileWithout("frame", s.van)
+	link, chunk := newLink(s.lon.directory, "frame"), s.lon.uploadChunk()
+	for core.GetLocations(chunk).Contains(s.van.id.Location()) {
+		chunk = s.lon.uploadChunk()
+	}
+	commit := s.lon.newCommit(link, pb.CommitMode_COMMIT_MODE_REPLACE, s.lon.findInode(link).GetVersion(), chunk)
+	commit.Origin = uint32(s.van.id) // As if the request had arrived just before the exclusion ends.
+	_, err := s.awaitCompletion(func(done completion) {
+		s.lon.leader.stepEngine(func() { s.lon.leader.engine.Submit(s.lon.withRequestID(commit), nil, saveTimeout, done) })
+	})
+	require.NoError(t, err)
+	later := s.lon.overwriteFile("frame", s.van)
+	s.runFor(collectionDuration)
+	require.Equal(t, []int{2, 0}, []int{s.countCopies(chunk), s.countCopies(later)})
+}
+
+func (a actor) withRequestID(mutation *pb.Mutation) *pb.Mutation {
+	mutation.RequestId = &pb.RequestId{Lease: a.lease.GetId(), Sequence: a.allocateID()}
+	return mutation
+}
+
+func TestRetirementEndsTheExclusionsOfItsSite(t *testing.T) {
+	s := newScenario(t)
+	heal := s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	deleted := s.lon.overwriteFile("frame", s.van)
+	s.runFor(collectionDuration)
+	require.Zero(t, s.countCopies(deleted))
+	s.lon.destroy()
+	heal()
+	s.runFor(collectionDuration)
+	require.Nil(t, s.van.openFile(newLink(s.lon.directory, "frame")))
+	s.mum.requireAdministration(newRetireSite(s.lon.site, s.mum.site))
+	s.runFor(time.Second)
+	require.NotNil(t, s.van.openFile(newLink(s.lon.directory, "frame")))
+}

@@ -1,0 +1,32 @@
+package metaclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const catchUpPollInterval = 200 * time.Millisecond
+
+// Query answers queries from state that includes every change that any client
+// of the site had seen when Query was called. The error of a single query is in
+// its answer. Every answer was current at the returned Raft index or a later one.
+//
+// A site that returns from a long cut refuses the files that were written meanwhile until it has caught up.
+// Query waits for that until core.OutageTimeout after the first refusal.
+func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer, uint64, error) {
+	for startTime := time.Now(); ; {
+		answers, index, err := c.queryOnce(ctx, queries)
+		if !slices.ContainsFunc(answers, awaitsCatchUp) || time.Since(startTime) >= core.OutageTimeout || core.Sleep(ctx, catchUpPollInterval) != nil {
+			return answers, index, err
+		}
+	}
+}
+
+func awaitsCatchUp(answer *pb.Answer) bool {
+	duration := time.Duration(answer.GetError().GetOutageNanoseconds())
+	return duration > 0 && duration < core.OutageTimeout
+}
