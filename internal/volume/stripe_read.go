@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/stripereader"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -175,26 +176,12 @@ type stripeReader struct {
 	reads          sync.Map // From a fragmentRun to its func() (core.Blocks, error), so that a reconstruction repeats no read.
 }
 
-// maxTriedSpareCount is how many spares are asked for a fragment before it is reconstructed. A search finds the others.
-const maxTriedSpareCount = 3
-
 // fragmentRun is a run of the whole blocks of the fragment at index.
 type fragmentRun struct{ index, start, end int }
 
 func (s *server) newExpectedReader(r chunkRange, layout stripe.Layout) *stripeReader {
-	placer := s.network.NewPlacer(s.isUnavailable)
-	group := placer.SelectGroup(r.chunk.GetId(), layout)
-	listAlternates := func(index int) (alternates []*peers.Peer) {
-		if s.network.MayHaveUngroupedChunks() {
-			alternates = placer.WithoutGroups().SelectHolders(r.chunk.GetId(), layout)[index:][:1]
-		}
-		if layout.IsCoded() {
-			spares := slices.DeleteFunc(group.ListSpares(index), (*peers.Peer).IsLagging)
-			alternates = append(alternates, spares[:min(len(spares), maxTriedSpareCount)]...)
-		}
-		return slices.DeleteFunc(alternates, func(peer *peers.Peer) bool { return peer == nil || peer == group.Holders[index] || peer.IsSuspected() })
-	}
-	return &stripeReader{server: s, source: r, layout: layout, holders: slices.Clone(group.Holders), listAlternates: listAlternates, skipsSilent: true}
+	sources := stripereader.SelectSources(s.network.Directory, s.isUnavailable, r.chunk.GetId(), layout)
+	return &stripeReader{server: s, source: r, layout: layout, holders: sources.Holders, listAlternates: sources.ListAlternates, skipsSilent: true}
 }
 
 // readBlocks returns the source range after verifying it against the chunk's own checksum.

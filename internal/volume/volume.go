@@ -136,7 +136,13 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 		tasks.Go(func() { task(ctx) })
 	}
 	grpcServer := s.endpoint.NewServer(newAccessRules(), transport.WithPrecondition(s.checkDiskAdmission)...)
-	s.endpoint.HandleRaw(func(connection *transport.RawConnection) { s.serveFragments(ctx, connection) })
+	s.endpoint.HandleRaw(func(connection *transport.RawConnection) {
+		if connection.IsReadStream() {
+			s.serveReadStream(ctx, connection)
+		} else {
+			s.serveFragments(ctx, connection)
+		}
+	})
 	pb.RegisterVolumeServer(grpcServer, s)
 	pb.RegisterArchiveStoreServer(grpcServer, archiveStore{network: s.network})
 	err := s.endpoint.Serve(ctx, grpcServer)

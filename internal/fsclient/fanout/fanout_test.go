@@ -233,3 +233,7 @@ func TestServerRefusesOtherSitesAndInvalidRanges(t *testing.T) {
 }
 
 func (f *fixture) GetExpectedLayout(*pb.Chunk) stripe.Layout { return stripe.Layout{} }
+
+func (f *fixture) ReadDirectly(context.Context, *pb.ReadChunkRequest) (core.Blocks, bool) {
+	return core.Blocks{}, false
+}

@@ -23,6 +23,7 @@ import (
 // Volumes is the part of volumeclient.Client that a Reader uses.
 type Volumes interface {
 	GetExpectedLayout(*pb.Chunk) stripe.Layout
+	ReadDirectly(context.Context, *pb.ReadChunkRequest) (core.Blocks, bool)
 	StreamOrRefer(context.Context, *pb.ReadChunkRequest, func(core.Blocks)) (volumeclient.ReadResult, error)
 }
 

@@ -10,12 +10,17 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
 )
 
-// ReadRange implements chunkcache.Source. It reads the blocks of each fragment of a stripe
-// with a request of their own, concurrently, so that they cross the LAN once.
+// ReadRange implements chunkcache.Source. If a stripe cannot be read directly, it reads the blocks of each
+// fragment with a request of their own, concurrently, so that they cross the LAN once.
 func (r *Reader) ReadRange(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
 	layout := r.volumes.GetExpectedLayout(byteRange.Chunk)
 	if !layout.IsCoded() {
 		return r.readRun(ctx, byteRange, consume)
+	}
+	if blocks, ok := r.volumes.ReadDirectly(ctx, newVolumeRequest(byteRange)); ok {
+		defer blocks.Buffer.Release()
+		consume(blocks)
+		return nil
 	}
 	reads, ctx := errgroup.WithContext(ctx)
 	var queues []chan core.Blocks

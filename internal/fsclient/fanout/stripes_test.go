@@ -23,6 +23,10 @@ type codedVolumes struct {
 
 func (codedVolumes) GetExpectedLayout(*pb.Chunk) stripe.Layout { return stripe.ChooseLayout(10) }
 
+func (codedVolumes) ReadDirectly(context.Context, *pb.ReadChunkRequest) (core.Blocks, bool) {
+	return core.Blocks{}, false
+}
+
 func (v codedVolumes) StreamOrRefer(_ context.Context, request *pb.ReadChunkRequest, consume func(core.Blocks)) (volumeclient.ReadResult, error) {
 	fragment, runLength := v.GetExpectedLayout(nil).LocateBlock(len(v.data), int(request.GetOffset()))
 	if fragment.Index == v.failedIndex || int(request.GetLength()) > runLength {

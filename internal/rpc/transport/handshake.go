@@ -80,7 +80,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain
 
 // ServerHandshake relies on the deadline that the gRPC server sets on plain.
 func (h *handshaker) ServerHandshake(plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	connection, err := h.authenticatePeer(context.Background(), plain, "", append(wireProtocols, directProtocol, rawProtocol)...)
+	connection, err := h.authenticatePeer(context.Background(), plain, "", append(wireProtocols, directProtocol, rawProtocol, readStreamProtocol)...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -88,7 +88,7 @@ func (h *handshaker) ServerHandshake(plain net.Conn) (net.Conn, credentials.Auth
 	case directProtocol:
 		h.acceptDirectConnection(newDirectConnection(connection))
 		return nil, nil, credentials.ErrConnDispatched
-	case rawProtocol:
+	case rawProtocol, readStreamProtocol:
 		h.acceptRawConnection(connection)
 		return nil, nil, credentials.ErrConnDispatched
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	rawProtocol = "shotfs-fragments/1"
+	rawProtocol        = "shotfs-fragments/1"
+	readStreamProtocol = "shotfs-fragment-reads/1"
 	// rawBatchSize is how much of a payload is encrypted for one system call. It stays in the processor's cache.
 	rawBatchSize = 256 << 10
 )
@@ -23,12 +24,21 @@ type RawConnection struct{ *trackedConnection }
 
 // DialRaw connects to the handler that node has passed to HandleRaw.
 func (e *Endpoint) DialRaw(ctx context.Context, node config.Node) (*RawConnection, error) {
+	return e.dialProtocol(ctx, node, rawProtocol)
+}
+
+// DialReadStream is DialRaw for a connection whose IsReadStream is true.
+func (e *Endpoint) DialReadStream(ctx context.Context, node config.Node) (*RawConnection, error) {
+	return e.dialProtocol(ctx, node, readStreamProtocol)
+}
+
+func (e *Endpoint) dialProtocol(ctx context.Context, node config.Node, protocol string) (*RawConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	plain, err := e.dialLocation(ctx, node.Site.Location(), node.Address, systemCongestionControl)
 	var connection *trackedConnection
 	if err == nil {
-		connection, err = e.handshaker.authenticatePeer(ctx, plain, node.Name, rawProtocol)
+		connection, err = e.handshaker.authenticatePeer(ctx, plain, node.Name, protocol)
 	}
 	if err != nil {
 		return nil, core.Errorf(core.KindUnavailable, "node %s: %s", node.Name, err.Error())
@@ -53,6 +63,11 @@ func (h *handshaker) acceptRawConnection(connection *trackedConnection) {
 
 // GetPeerIdentity returns the verified identity of the other end.
 func (c *RawConnection) GetPeerIdentity() Identity { return c.identity }
+
+// IsReadStream reports whether the client has called DialReadStream.
+func (c *RawConnection) IsReadStream() bool {
+	return c.ConnectionState().NegotiatedProtocol == readStreamProtocol
+}
 
 // WritePayload sends header and then payload, which may be empty, in few system calls.
 func (c *RawConnection) WritePayload(header, payload []byte) error {

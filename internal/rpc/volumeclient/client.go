@@ -13,8 +13,10 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/fragmentstream"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/stripereader"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -27,6 +29,9 @@ type Client struct {
 	earlyBytes *semaphore.Weighted
 	outages    *core.OutageDetector // Nil without DetectOutages.
 
+	readStreams  *fragmentstream.ReadStreams
+	stripeReader *stripereader.Reader
+
 	clusterVersion atomic.Uint32
 	savingBytes    atomic.Int64 // Of the calls of Save in progress.
 
@@ -36,14 +41,21 @@ type Client struct {
 
 // New returns a client of the volumes of site. It does no I/O.
 func New(endpoint *transport.Endpoint, site core.SiteID) *Client {
-	return &Client{endpoint: endpoint, site: site, directory: peers.NewDirectory(endpoint, site), earlyBytes: semaphore.NewWeighted(maxEarlyBytes)}
+	readStreams := fragmentstream.NewReadStreams(endpoint)
+	return &Client{
+		endpoint: endpoint, site: site, directory: peers.NewDirectory(endpoint, site), earlyBytes: semaphore.NewWeighted(maxEarlyBytes),
+		readStreams: readStreams, stripeReader: stripereader.New(readStreams.StartRead),
+	}
 }
 
 // GetDirectory returns the client's view of the volumes of all sites.
 func (c *Client) GetDirectory() *peers.Directory { return c.directory }
 
 // Close releases the connections that the endpoint does not own.
-func (c *Client) Close() { c.directory.Close() }
+func (c *Client) Close() {
+	c.directory.Close()
+	c.readStreams.Close()
+}
 
 // SetNodeStates supplies pb.SiteState.NodeStates, so that calls avoid draining and removed volumes.
 func (c *Client) SetNodeStates(stateByNode map[string]pb.NodeState) {

@@ -33,7 +33,11 @@ func (c *Client) Read(ctx context.Context, chunk *pb.Chunk, allowed core.Locatio
 	}
 	start := offset / core.BlockSize * core.BlockSize
 	end := min((offset+length+core.BlockSize-1)/core.BlockSize*core.BlockSize, chunkLength)
-	result, err := c.ReadOrRefer(ctx, NewReadRequest(chunk, allowed, start, end-start))
+	request := NewReadRequest(chunk, allowed, start, end-start)
+	if blocks, ok := c.ReadDirectly(ctx, request); ok {
+		return blocks.Data[offset-start:][:length], nil
+	}
+	result, err := c.ReadOrRefer(ctx, request)
 	if err != nil {
 		return nil, err
 	}

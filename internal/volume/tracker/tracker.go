@@ -101,6 +101,22 @@ type Chunk struct {
 	clients        []string // The first HotClientCount.
 	readBlocks     diskcache.BlockMask
 	reportedBlocks diskcache.BlockMask
+	directReaders  []string // The first HotClientCount since directReadTime.
+	directReadTime time.Time
+}
+
+// AdmitDirectReader reports whether client is among the first HotClientCount that read the chunk's fragment within holderLifetime.
+// They are not listed as holders: they get all their fragments at once, so a mount could wait for one that waits for it.
+func (c *Chunk) AdmitDirectReader(client string) bool {
+	c.tracker.mutex.Lock()
+	defer c.tracker.mutex.Unlock()
+	if now := time.Now(); now.Sub(c.directReadTime) > holderLifetime {
+		c.directReaders, c.directReadTime = nil, now
+	}
+	if len(c.directReaders) < HotClientCount && !slices.Contains(c.directReaders, client) {
+		c.directReaders = append(c.directReaders, client)
+	}
+	return slices.Contains(c.directReaders, client)
 }
 
 // AssignSource lists reader as a holder of blocks. If they are hot, it returns the mount to read

@@ -1,0 +1,31 @@
+package volumeclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/fragmentstream"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/stripereader"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// GetReadStreams returns the client's connections for reading fragments.
+func (c *Client) GetReadStreams() *fragmentstream.ReadStreams { return c.readStreams }
+
+// ReadDirectly reads the range of request from the volumes that have its fragments. It returns false unless the chunk is
+// a stripe of this site, is not hot and can be restored from its placement group. The caller then uses StreamOrRefer.
+func (c *Client) ReadDirectly(ctx context.Context, request *pb.ReadChunkRequest) (core.Blocks, bool) {
+	chunk := request.GetChunk()
+	layout := c.GetExpectedLayout(chunk)
+	if !layout.IsCoded() || c.clusterVersion.Load() < core.ClusterVersion5 {
+		return core.Blocks{}, false
+	}
+	if time.Since(c.lagReportTime.GetTime()) >= maxLagReportAge {
+		go c.refreshLagReport(context.WithoutCancel(ctx))
+	}
+	blocks, err := c.stripeReader.ReadRange(ctx, stripereader.Range{
+		Chunk: chunk, Offset: int(request.GetOffset()), Length: int(request.GetLength()), Allowed: core.LocationSet(request.GetAllowedLocations()), Class: request.GetTrafficClass(),
+	}, stripereader.SelectSources(c.directory, c.directory.IsInactive, chunk.GetId(), layout))
+	return blocks, err == nil
+}
