@@ -164,7 +164,7 @@ func (s *stripeSave) executePlan(ctx context.Context) error {
 	defer cancel()
 	ctx, cancel = assembler.CancelOnSilence(ctx)
 	defer cancel()
-	request := &pb.AssembleChunkRequest{Chunk: s.header.GetChunk(), Lease: s.header.GetLease(), AssemblyId: plan.GetAssemblyId()}
+	request := &pb.AssembleChunkRequest{Chunk: s.header.GetChunk(), Lease: s.header.GetLease(), AssemblyId: plan.GetAssemblyId(), Push: s.header.GetPush()}
 	_, err := assembler.Control.AssembleChunk(ctx, request)
 	if err != nil {
 		assembler.StartProbe()

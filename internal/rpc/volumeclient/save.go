@@ -37,6 +37,8 @@ type SaveRequest struct {
 	Allowed core.LocationSet
 	// Preferred locations get the off-site copy unless their links have a long queue.
 	Preferred core.LocationSet
+	// Push, if set, has the chunk sent to further sites. Save does not wait for that.
+	Push *pb.PushOrder
 	// SiteOnly omits the off-site copy, for `durability: site`.
 	SiteOnly bool
 	// MayDeferOffSiteCopy omits it while no other location is reachable, for offline mode.
@@ -58,6 +60,7 @@ func (r SaveRequest) encodeHeader() *pb.SaveChunkRequest {
 		AllowedLocations:   uint64(r.Allowed),
 		PreferredLocations: uint64(r.Preferred),
 		SiteOnly:           r.SiteOnly,
+		Push:               r.Push,
 
 		MayDeferOffSiteCopy: r.MayDeferOffSiteCopy,
 	}
