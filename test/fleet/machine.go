@@ -156,6 +156,10 @@ func (r phaseRun) startTasks(ctx context.Context, tasks *taskGroup) {
 	if r.role == roleClient {
 		startTask("deliver", func() error { return r.runWorker(ctx, "deliver", "deliver", r.DeliverFlags) })
 	}
+	if r.role == roleClient && r.BackgroundFlags != "" {
+		flags := fmt.Sprint("--start ", r.loadTime.Unix()-1, " ", r.BackgroundFlags) // The start time names a run's directory.
+		startTask(backgroundName, func() error { return r.runWorker(ctx, "deliver", backgroundName, flags) })
+	}
 	if r.role == roleClient && !r.IsMainJobOnly {
 		flags := fmt.Sprint("--name ", formatCertificateName(r.site), " ", r.ClientsFlags, " ", r.ClientsFlagsAt[r.site])
 		startTask("clients", func() error { return r.runWorker(ctx, "clients", r.getClientsOutputName(r.site), flags) })
@@ -205,7 +209,7 @@ func (r phaseRun) runWorker(ctx context.Context, workloadName, outputName, flags
 	for _, mount := range r.daemons {
 		arguments = append(arguments, "--site", r.site+"="+mount.mountPoint)
 	}
-	return r.runShotfs(ctx, workloadName, append(arguments, strings.Fields(flags)...)...)
+	return r.runShotfs(ctx, outputName, append(arguments, strings.Fields(flags)...)...)
 }
 
 // getRecorderIndex returns -1 if the machine records no history.

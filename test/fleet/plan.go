@@ -32,11 +32,13 @@ var nodeRoles = map[string]config.Role{roleVoter: config.RoleMeta, roleReplica: 
 
 const (
 	servicePort, metricsPort, tcpTestPort = "7410", "7411", "7412"
+	// backgroundName names the outputs of a phase's second `bench deliver`.
+	backgroundName = "background"
 	// productName is the optional other build that runs the servers and the mounts.
 	productName = "shotfs-product"
 )
 
-// plan is plan.yaml with the inventory. real-peak.yaml and studio.yaml explain its keys.
+// plan is plan.yaml with the inventory. real-peak.yaml, ruled-shots.yaml and studio.yaml explain its keys.
 type plan struct {
 	Topology         devcluster.Topology       `yaml:"topology"`
 	MachineCounts    map[string]map[string]int `yaml:"machines"` // By site and role.
@@ -58,15 +60,16 @@ type plan struct {
 }
 
 type phase struct {
-	Name           string            `yaml:"name"`
-	Setup          config.Duration   `yaml:"setup"`
-	TCPDuration    config.Duration   `yaml:"tcp"`
-	Duration       config.Duration   `yaml:"duration"`
-	Audit          config.Duration   `yaml:"audit"`
-	DeliverFlags   string            `yaml:"deliver"`
-	ClientsFlags   string            `yaml:"clients"`
-	ClientsFlagsAt map[string]string `yaml:"clients_at"`
-	Faults         []fault           `yaml:"faults"`
+	Name            string            `yaml:"name"`
+	Setup           config.Duration   `yaml:"setup"`
+	TCPDuration     config.Duration   `yaml:"tcp"`
+	Duration        config.Duration   `yaml:"duration"`
+	Audit           config.Duration   `yaml:"audit"`
+	DeliverFlags    string            `yaml:"deliver"`
+	BackgroundFlags string            `yaml:"background"`
+	ClientsFlags    string            `yaml:"clients"`
+	ClientsFlagsAt  map[string]string `yaml:"clients_at"`
+	Faults          []fault           `yaml:"faults"`
 }
 
 type host struct {

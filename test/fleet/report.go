@@ -54,7 +54,7 @@ func (p *plan) writeReport(output io.Writer, outputsDirectories ...string) (fail
 		for _, name := range p.listWorkerOutputs(current) {
 			report, err := bench.MergeResults(found.findPaths(current.Name, name))
 			addSection(name, report, err)
-			if job, isJob := report.(*bench.DeliverReport); isJob && job.Farm != nil {
+			if job, isJob := report.(*bench.DeliverReport); isJob && job.Farm != nil && name != backgroundName {
 				account.job = job
 				addSection("where the time went", account, nil)
 				steps, err := readStepReport(p.Topology.Sites, found.findPaths(current.Name, metricsFileName))
@@ -72,6 +72,9 @@ func (p *plan) writeReport(output io.Writer, outputsDirectories ...string) (fail
 // listWorkerOutputs returns the names of the directories into which the benchmarks' workers of a phase write.
 func (p *plan) listWorkerOutputs(current phase) []string {
 	names := []string{"deliver"}
+	if current.BackgroundFlags != "" {
+		names = append(names, backgroundName)
+	}
 	for _, site := range p.Topology.Sites {
 		if name := current.getClientsOutputName(site); !p.IsMainJobOnly && !slices.Contains(names, name) {
 			names = append(names, name)
