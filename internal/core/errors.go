@@ -49,6 +49,7 @@ const (
 	KindCursorExpired     // The changes after a watch cursor are no longer retained.
 	KindRequestExpired    // The request's sequence is below its lease's completed_below.
 	KindHolderUnreachable // Refused for a lock or reservation of a lost site that cannot be revoked.
+	KindQuotaExceeded     // The change would take a tree past its quota.
 )
 
 var errnoByKind = map[ErrorKind]syscall.Errno{
@@ -63,6 +64,7 @@ var errnoByKind = map[ErrorKind]syscall.Errno{
 	KindNotPermitted:   syscall.EPERM,
 	KindReadOnly:       syscall.EROFS,
 	KindNoSpace:        syscall.ENOSPC,
+	KindQuotaExceeded:  syscall.EDQUOT,
 	KindTooLarge:       syscall.EFBIG,
 	KindTooManyLinks:   syscall.EMLINK,
 	KindLoop:           syscall.ELOOP,

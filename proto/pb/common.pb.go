@@ -384,9 +384,10 @@ type Version struct {
 	Origin     uint32                 `protobuf:"varint,5,opt,name=origin,proto3" json:"origin,omitempty"`                           // The writer's site.
 	CommitTime int64                  `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // Unix nanoseconds, like every time in this package.
 	// A periodic save of a live file, which is not retained once it is superseded. Queries do not report it.
-	Intermediate       bool   `protobuf:"varint,7,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
-	Rewrite            bool   `protobuf:"varint,8,opt,name=rewrite,proto3" json:"rewrite,omitempty"`                                                    // It has the bytes of its predecessor, and only added copies. Set by the owner, from cluster version 4.
-	OmittedSectorCount uint64 `protobuf:"varint,50,opt,name=omitted_sector_count,json=omittedSectorCount,proto3" json:"omitted_sector_count,omitempty"` // Nonzero if Query.abridges_chunks has omitted the chunks: their core.CountSectors.
+	Intermediate       bool    `protobuf:"varint,7,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
+	Rewrite            bool    `protobuf:"varint,8,opt,name=rewrite,proto3" json:"rewrite,omitempty"`                                                    // It has the bytes of its predecessor, and only added copies. Set by the owner, from cluster version 4.
+	OmittedSectorCount uint64  `protobuf:"varint,50,opt,name=omitted_sector_count,json=omittedSectorCount,proto3" json:"omitted_sector_count,omitempty"` // Nonzero if Query.abridges_chunks has omitted the chunks: their core.CountSectors.
+	Author             *Author `protobuf:"bytes,90,opt,name=author,proto3" json:"author,omitempty"`                                                      // Set by the owner, from cluster version 5. Only the list of a file's versions has it.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -484,6 +485,66 @@ func (x *Version) GetOmittedSectorCount() uint64 {
 	return 0
 }
 
+func (x *Version) GetAuthor() *Author {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+// Author is who made a change, as the client reports it.
+type Author struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Machine       []byte                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"` // The host name.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Author) Reset() {
+	*x = Author{}
+	mi := &file_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Author) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Author) ProtoMessage() {}
+
+func (x *Author) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Author.ProtoReflect.Descriptor instead.
+func (*Author) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Author) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Author) GetMachine() []byte {
+	if x != nil {
+		return x.Machine
+	}
+	return nil
+}
+
 type Xattr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -494,7 +555,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +567,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +580,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{3}
+	return file_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Xattr) GetName() []byte {
@@ -559,7 +620,7 @@ type Inode struct {
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +632,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +645,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{4}
+	return file_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Inode) GetId() uint64 {
@@ -697,7 +758,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +770,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +783,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
+	return file_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Credentials) GetUid() uint32 {
@@ -756,7 +817,7 @@ type UidRange struct {
 
 func (x *UidRange) Reset() {
 	*x = UidRange{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +829,7 @@ func (x *UidRange) String() string {
 func (*UidRange) ProtoMessage() {}
 
 func (x *UidRange) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +842,7 @@ func (x *UidRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UidRange.ProtoReflect.Descriptor instead.
 func (*UidRange) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UidRange) GetFirst() uint32 {
@@ -809,7 +870,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +882,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +895,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{7}
+	return file_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Link) GetParent() uint64 {
@@ -862,7 +923,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +935,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +948,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{8}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pin) GetInode() uint64 {
@@ -923,7 +984,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +996,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1009,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lock) GetType() LockType {
@@ -1020,7 +1081,7 @@ type PolicyDocument struct {
 
 func (x *PolicyDocument) Reset() {
 	*x = PolicyDocument{}
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1093,7 @@ func (x *PolicyDocument) String() string {
 func (*PolicyDocument) ProtoMessage() {}
 
 func (x *PolicyDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1106,7 @@ func (x *PolicyDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyDocument.ProtoReflect.Descriptor instead.
 func (*PolicyDocument) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{10}
+	return file_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PolicyDocument) GetRevision() uint64 {
@@ -1081,7 +1142,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1154,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1167,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{11}
+	return file_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteInfo) GetId() uint32 {
@@ -1144,7 +1205,7 @@ type ChunkStamp struct {
 
 func (x *ChunkStamp) Reset() {
 	*x = ChunkStamp{}
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1217,7 @@ func (x *ChunkStamp) String() string {
 func (*ChunkStamp) ProtoMessage() {}
 
 func (x *ChunkStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1230,7 @@ func (x *ChunkStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkStamp.ProtoReflect.Descriptor instead.
 func (*ChunkStamp) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{12}
+	return file_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChunkStamp) GetId() []byte {
@@ -1214,7 +1275,7 @@ type ChunkDeletion struct {
 
 func (x *ChunkDeletion) Reset() {
 	*x = ChunkDeletion{}
-	mi := &file_common_proto_msgTypes[13]
+	mi := &file_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1287,7 @@ func (x *ChunkDeletion) String() string {
 func (*ChunkDeletion) ProtoMessage() {}
 
 func (x *ChunkDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[13]
+	mi := &file_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1300,7 @@ func (x *ChunkDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkDeletion.ProtoReflect.Descriptor instead.
 func (*ChunkDeletion) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{13}
+	return file_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChunkDeletion) GetId() []byte {
@@ -1280,7 +1341,7 @@ type OfflineState struct {
 
 func (x *OfflineState) Reset() {
 	*x = OfflineState{}
-	mi := &file_common_proto_msgTypes[14]
+	mi := &file_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1353,7 @@ func (x *OfflineState) String() string {
 func (*OfflineState) ProtoMessage() {}
 
 func (x *OfflineState) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[14]
+	mi := &file_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1366,7 @@ func (x *OfflineState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfflineState.ProtoReflect.Descriptor instead.
 func (*OfflineState) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{14}
+	return file_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OfflineState) GetStartTime() int64 {
@@ -1368,7 +1429,7 @@ type FollowedSymlink struct {
 
 func (x *FollowedSymlink) Reset() {
 	*x = FollowedSymlink{}
-	mi := &file_common_proto_msgTypes[15]
+	mi := &file_common_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1441,7 @@ func (x *FollowedSymlink) String() string {
 func (*FollowedSymlink) ProtoMessage() {}
 
 func (x *FollowedSymlink) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[15]
+	mi := &file_common_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1454,7 @@ func (x *FollowedSymlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowedSymlink.ProtoReflect.Descriptor instead.
 func (*FollowedSymlink) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{15}
+	return file_common_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FollowedSymlink) GetPath() []byte {
@@ -1434,7 +1495,7 @@ const file_common_proto_rawDesc = "" +
 	"\vinline_data\x18\b \x01(\fR\n" +
 	"inlineData\x12\x10\n" +
 	"\x03new\x18\t \x01(\bR\x03new\x12/\n" +
-	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\x98\x02\n" +
+	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\xc3\x02\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1445,7 +1506,11 @@ const file_common_proto_rawDesc = "" +
 	"commitTime\x12\"\n" +
 	"\fintermediate\x18\a \x01(\bR\fintermediate\x12\x18\n" +
 	"\arewrite\x18\b \x01(\bR\arewrite\x120\n" +
-	"\x14omitted_sector_count\x182 \x01(\x04R\x12omittedSectorCount\"1\n" +
+	"\x14omitted_sector_count\x182 \x01(\x04R\x12omittedSectorCount\x12)\n" +
+	"\x06author\x18Z \x01(\v2\x11.shotfs.v1.AuthorR\x06author\"4\n" +
+	"\x06Author\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\fR\amachine\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xb0\x03\n" +
@@ -1555,7 +1620,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_common_proto_goTypes = []any{
 	(FileType)(0),           // 0: shotfs.v1.FileType
 	(LockType)(0),           // 1: shotfs.v1.LockType
@@ -1563,32 +1628,34 @@ var file_common_proto_goTypes = []any{
 	(*Error)(nil),           // 3: shotfs.v1.Error
 	(*Chunk)(nil),           // 4: shotfs.v1.Chunk
 	(*Version)(nil),         // 5: shotfs.v1.Version
-	(*Xattr)(nil),           // 6: shotfs.v1.Xattr
-	(*Inode)(nil),           // 7: shotfs.v1.Inode
-	(*Credentials)(nil),     // 8: shotfs.v1.Credentials
-	(*UidRange)(nil),        // 9: shotfs.v1.UidRange
-	(*Link)(nil),            // 10: shotfs.v1.Link
-	(*Pin)(nil),             // 11: shotfs.v1.Pin
-	(*Lock)(nil),            // 12: shotfs.v1.Lock
-	(*PolicyDocument)(nil),  // 13: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),        // 14: shotfs.v1.SiteInfo
-	(*ChunkStamp)(nil),      // 15: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),   // 16: shotfs.v1.ChunkDeletion
-	(*OfflineState)(nil),    // 17: shotfs.v1.OfflineState
-	(*FollowedSymlink)(nil), // 18: shotfs.v1.FollowedSymlink
+	(*Author)(nil),          // 6: shotfs.v1.Author
+	(*Xattr)(nil),           // 7: shotfs.v1.Xattr
+	(*Inode)(nil),           // 8: shotfs.v1.Inode
+	(*Credentials)(nil),     // 9: shotfs.v1.Credentials
+	(*UidRange)(nil),        // 10: shotfs.v1.UidRange
+	(*Link)(nil),            // 11: shotfs.v1.Link
+	(*Pin)(nil),             // 12: shotfs.v1.Pin
+	(*Lock)(nil),            // 13: shotfs.v1.Lock
+	(*PolicyDocument)(nil),  // 14: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),        // 15: shotfs.v1.SiteInfo
+	(*ChunkStamp)(nil),      // 16: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),   // 17: shotfs.v1.ChunkDeletion
+	(*OfflineState)(nil),    // 18: shotfs.v1.OfflineState
+	(*FollowedSymlink)(nil), // 19: shotfs.v1.FollowedSymlink
 }
 var file_common_proto_depIdxs = []int32{
-	4, // 0: shotfs.v1.Version.chunks:type_name -> shotfs.v1.Chunk
-	0, // 1: shotfs.v1.Inode.type:type_name -> shotfs.v1.FileType
-	6, // 2: shotfs.v1.Inode.xattrs:type_name -> shotfs.v1.Xattr
-	5, // 3: shotfs.v1.Inode.version:type_name -> shotfs.v1.Version
-	9, // 4: shotfs.v1.Credentials.privileged_uids:type_name -> shotfs.v1.UidRange
-	1, // 5: shotfs.v1.Lock.type:type_name -> shotfs.v1.LockType
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4,  // 0: shotfs.v1.Version.chunks:type_name -> shotfs.v1.Chunk
+	6,  // 1: shotfs.v1.Version.author:type_name -> shotfs.v1.Author
+	0,  // 2: shotfs.v1.Inode.type:type_name -> shotfs.v1.FileType
+	7,  // 3: shotfs.v1.Inode.xattrs:type_name -> shotfs.v1.Xattr
+	5,  // 4: shotfs.v1.Inode.version:type_name -> shotfs.v1.Version
+	10, // 5: shotfs.v1.Credentials.privileged_uids:type_name -> shotfs.v1.UidRange
+	1,  // 6: shotfs.v1.Lock.type:type_name -> shotfs.v1.LockType
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1602,7 +1669,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

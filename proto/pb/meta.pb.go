@@ -418,7 +418,8 @@ type SiteState struct {
 	Sites          []*SiteInfo            `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	NodeStates     map[string]NodeState   `protobuf:"bytes,4,rep,name=node_states,json=nodeStates,proto3" json:"node_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=shotfs.v1.NodeState"` // Nodes that are absent are active.
 	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	Offline        bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"` // This site is in offline mode.
+	Offline        bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`                      // This site is in offline mode.
+	HasQuotas      bool                   `protobuf:"varint,90,opt,name=has_quotas,json=hasQuotas,proto3" json:"has_quotas,omitempty"` // Unless set, no directory has a quota.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -495,6 +496,13 @@ func (x *SiteState) GetOffline() bool {
 	return false
 }
 
+func (x *SiteState) GetHasQuotas() bool {
+	if x != nil {
+		return x.HasQuotas
+	}
+	return false
+}
+
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Query:
@@ -509,6 +517,8 @@ type Query struct {
 	//	*Query_NameHistory
 	//	*Query_PastInode
 	//	*Query_PastAccess
+	//	*Query_GetUsage
+	//	*Query_ListRetained
 	//	*Query_ListSnapshots
 	//	*Query_SnapshotsWithin
 	//	*Query_SnapshotUsage
@@ -647,6 +657,24 @@ func (x *Query) GetPastAccess() *PastAccessQuery {
 	return nil
 }
 
+func (x *Query) GetGetUsage() uint64 {
+	if x != nil {
+		if x, ok := x.Query.(*Query_GetUsage); ok {
+			return x.GetUsage
+		}
+	}
+	return 0
+}
+
+func (x *Query) GetListRetained() *RetainedQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Query_ListRetained); ok {
+			return x.ListRetained
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetListSnapshots() uint64 {
 	if x != nil {
 		if x, ok := x.Query.(*Query_ListSnapshots); ok {
@@ -739,6 +767,14 @@ type Query_PastAccess struct {
 	PastAccess *PastAccessQuery `protobuf:"bytes,25,opt,name=past_access,json=pastAccess,proto3,oneof"` // Only Answer.error
 }
 
+type Query_GetUsage struct {
+	GetUsage uint64 `protobuf:"varint,90,opt,name=get_usage,json=getUsage,proto3,oneof"` // Answer.usage
+}
+
+type Query_ListRetained struct {
+	ListRetained *RetainedQuery `protobuf:"bytes,91,opt,name=list_retained,json=listRetained,proto3,oneof"` // Answer.retained
+}
+
 type Query_ListSnapshots struct {
 	ListSnapshots uint64 `protobuf:"varint,101,opt,name=list_snapshots,json=listSnapshots,proto3,oneof"` // Answer.snapshots
 }
@@ -770,6 +806,10 @@ func (*Query_NameHistory) isQuery_Query() {}
 func (*Query_PastInode) isQuery_Query() {}
 
 func (*Query_PastAccess) isQuery_Query() {}
+
+func (*Query_GetUsage) isQuery_Query() {}
+
+func (*Query_ListRetained) isQuery_Query() {}
 
 func (*Query_ListSnapshots) isQuery_Query() {}
 
@@ -968,6 +1008,8 @@ type Answer struct {
 	PastStatus        *PastInodeStatus `protobuf:"bytes,21,opt,name=past_status,json=pastStatus,proto3" json:"past_status,omitempty"`
 	Snapshots         []*Snapshot      `protobuf:"bytes,100,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	SnapshotUsage     *SnapshotUsage   `protobuf:"bytes,101,opt,name=snapshot_usage,json=snapshotUsage,proto3" json:"snapshot_usage,omitempty"`
+	Usage             *UsageAnswer     `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	Retained          *RetainedPage    `protobuf:"bytes,91,opt,name=retained,proto3" json:"retained,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1093,6 +1135,20 @@ func (x *Answer) GetSnapshotUsage() *SnapshotUsage {
 	return nil
 }
 
+func (x *Answer) GetUsage() *UsageAnswer {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *Answer) GetRetained() *RetainedPage {
+	if x != nil {
+		return x.Retained
+	}
+	return nil
+}
+
 type RenewLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1104,6 +1160,7 @@ type RenewLeaseRequest struct {
 	PurgedPolicyRevision uint64             `protobuf:"varint,4,opt,name=purged_policy_revision,json=purgedPolicyRevision,proto3" json:"purged_policy_revision,omitempty"`
 	FailedSaves          *FailedSaveSummary `protobuf:"bytes,5,opt,name=failed_saves,json=failedSaves,proto3" json:"failed_saves,omitempty"`           // Absent if the client has none.
 	LiveFileCount        uint32             `protobuf:"varint,15,opt,name=live_file_count,json=liveFileCount,proto3" json:"live_file_count,omitempty"` // The live files that the client has open for writing.
+	Load                 *ClientLoad        `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"`                                           // Absent if the client was idle.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1178,6 +1235,13 @@ func (x *RenewLeaseRequest) GetLiveFileCount() uint32 {
 		return x.LiveFileCount
 	}
 	return 0
+}
+
+func (x *RenewLeaseRequest) GetLoad() *ClientLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 // FailedSaveSummary describes the failed saves that one client keeps.
@@ -1631,6 +1695,7 @@ type WatchEvent struct {
 	Cursor            string                 `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`        // Resumes after this event, on any replica of the same site.
 	Directory         uint64                 `protobuf:"varint,11,opt,name=directory,proto3" json:"directory,omitempty"` // The inode that contained path. Zero from an older server.
 	PreviousDirectory uint64                 `protobuf:"varint,12,opt,name=previous_directory,json=previousDirectory,proto3" json:"previous_directory,omitempty"`
+	Author            *Author                `protobuf:"bytes,90,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1747,6 +1812,13 @@ func (x *WatchEvent) GetPreviousDirectory() uint64 {
 		return x.PreviousDirectory
 	}
 	return 0
+}
+
+func (x *WatchEvent) GetAuthor() *Author {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 // WatchResponse is sent at least once a second, with or without events.
@@ -1932,6 +2004,7 @@ func (x *CheckChunksResponse) GetForeignStore() bool {
 
 type MetaStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Load          *LoadRequest           `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"` // Asks for MetaStatus.load.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1966,6 +2039,13 @@ func (*MetaStatusRequest) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
+func (x *MetaStatusRequest) GetLoad() *LoadRequest {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 type MetaStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Node           string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1989,6 +2069,8 @@ type MetaStatus struct {
 	BacklogProblem []byte                 `protobuf:"bytes,51,opt,name=backlog_problem,json=backlogProblem,proto3" json:"backlog_problem,omitempty"`    // On the leader only: why a chunk of the backlog cannot be copied.
 	DiskFull       bool                   `protobuf:"varint,60,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                     // The node refuses changes for lack of space.
 	HasLossConsent bool                   `protobuf:"varint,80,opt,name=has_loss_consent,json=hasLossConsent,proto3" json:"has_loss_consent,omitempty"` // The site does not serve, and an operator has given up the records that its recovery does not find.
+	Usage          *TreeUsage             `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`                                            // Of the whole namespace, for administrators. Absent while it is incomplete.
+	Load           *SiteLoad              `protobuf:"bytes,91,opt,name=load,proto3" json:"load,omitempty"`                                              // On the leader only, for administrators.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2168,6 +2250,20 @@ func (x *MetaStatus) GetHasLossConsent() bool {
 		return x.HasLossConsent
 	}
 	return false
+}
+
+func (x *MetaStatus) GetUsage() *TreeUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *MetaStatus) GetLoad() *SiteLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 // PeerStatus is what a site's leader knows of another site.
@@ -2353,7 +2449,8 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\rhistory.proto\x1a\x0emutation.proto\x1a\x0esnapshot.proto\x1a\vstamp.proto\"\r\n" +
+	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\rhistory.proto\x1a\n" +
+	"load.proto\x1a\x0emutation.proto\x1a\x0esnapshot.proto\x1a\vstamp.proto\x1a\vusage.proto\"\r\n" +
 	"\vPingMessage\"\xf6\x01\n" +
 	"\x0fRelayedMutation\x12/\n" +
 	"\bmutation\x18\x01 \x01(\v2\x13.shotfs.v1.MutationR\bmutation\x12\x1f\n" +
@@ -2378,7 +2475,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"site_state\x18\x05 \x01(\v2\x14.shotfs.v1.SiteStateR\tsiteState\x12&\n" +
 	"\x05error\x18\x06 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12\x18\n" +
-	"\awaiting\x18\a \x01(\bR\awaiting\"\xe4\x02\n" +
+	"\awaiting\x18\a \x01(\bR\awaiting\"\x83\x03\n" +
 	"\tSiteState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x121\n" +
 	"\x06policy\x18\x02 \x01(\v2\x19.shotfs.v1.PolicyDocumentR\x06policy\x12)\n" +
@@ -2386,10 +2483,12 @@ const file_meta_proto_rawDesc = "" +
 	"\vnode_states\x18\x04 \x03(\v2$.shotfs.v1.SiteState.NodeStatesEntryR\n" +
 	"nodeStates\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12\x18\n" +
-	"\aoffline\x18\x10 \x01(\bR\aoffline\x1aS\n" +
+	"\aoffline\x18\x10 \x01(\bR\aoffline\x12\x1d\n" +
+	"\n" +
+	"has_quotas\x18Z \x01(\bR\thasQuotas\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\x9e\x06\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xfe\x06\n" +
 	"\x05Query\x12)\n" +
 	"\x06lookup\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkH\x00R\x06lookup\x12\x1d\n" +
 	"\tget_inode\x18\x02 \x01(\x04H\x00R\bgetInode\x12*\n" +
@@ -2402,7 +2501,9 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"past_inode\x18\x15 \x01(\v2\x19.shotfs.v1.PastInodeQueryH\x00R\tpastInode\x12=\n" +
 	"\vpast_access\x18\x19 \x01(\v2\x1a.shotfs.v1.PastAccessQueryH\x00R\n" +
-	"pastAccess\x12'\n" +
+	"pastAccess\x12\x1d\n" +
+	"\tget_usage\x18Z \x01(\x04H\x00R\bgetUsage\x12?\n" +
+	"\rlist_retained\x18[ \x01(\v2\x18.shotfs.v1.RetainedQueryH\x00R\flistRetained\x12'\n" +
 	"\x0elist_snapshots\x18e \x01(\x04H\x00R\rlistSnapshots\x12L\n" +
 	"\x10snapshots_within\x18f \x01(\v2\x1f.shotfs.v1.SnapshotsWithinQueryH\x00R\x0fsnapshotsWithin\x12F\n" +
 	"\x0esnapshot_usage\x18g \x01(\v2\x1d.shotfs.v1.SnapshotUsageQueryH\x00R\rsnapshotUsage\x12\x1f\n" +
@@ -2423,7 +2524,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\fR\x05names\"L\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12&\n" +
-	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\"\xe9\x04\n" +
+	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\"\xcc\x05\n" +
 	"\x06Answer\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12&\n" +
 	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x123\n" +
@@ -2438,7 +2539,9 @@ const file_meta_proto_rawDesc = "" +
 	"\vpast_status\x18\x15 \x01(\v2\x1a.shotfs.v1.PastInodeStatusR\n" +
 	"pastStatus\x121\n" +
 	"\tsnapshots\x18d \x03(\v2\x13.shotfs.v1.SnapshotR\tsnapshots\x12?\n" +
-	"\x0esnapshot_usage\x18e \x01(\v2\x18.shotfs.v1.SnapshotUsageR\rsnapshotUsage\"\x8b\x02\n" +
+	"\x0esnapshot_usage\x18e \x01(\v2\x18.shotfs.v1.SnapshotUsageR\rsnapshotUsage\x12,\n" +
+	"\x05usage\x18Z \x01(\v2\x16.shotfs.v1.UsageAnswerR\x05usage\x123\n" +
+	"\bretained\x18[ \x01(\v2\x17.shotfs.v1.RetainedPageR\bretained\"\xb6\x02\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\"\n" +
 	"\x04pins\x18\x02 \x03(\v2\x0e.shotfs.v1.PinR\x04pins\x12\x1d\n" +
@@ -2446,7 +2549,8 @@ const file_meta_proto_rawDesc = "" +
 	"pins_index\x18\x03 \x01(\x04R\tpinsIndex\x124\n" +
 	"\x16purged_policy_revision\x18\x04 \x01(\x04R\x14purgedPolicyRevision\x12?\n" +
 	"\ffailed_saves\x18\x05 \x01(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\x12&\n" +
-	"\x0flive_file_count\x18\x0f \x01(\rR\rliveFileCount\"\xc4\x01\n" +
+	"\x0flive_file_count\x18\x0f \x01(\rR\rliveFileCount\x12)\n" +
+	"\x04load\x18Z \x01(\v2\x15.shotfs.v1.ClientLoadR\x04load\"\xc4\x01\n" +
 	"\x11FailedSaveSummary\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1f\n" +
@@ -2478,7 +2582,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05match\x18\x02 \x01(\tR\x05match\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12.\n" +
 	"\x13with_access_changes\x18\x04 \x01(\bR\x11withAccessChanges\x126\n" +
-	"\bsymlinks\x18\x05 \x03(\v2\x1a.shotfs.v1.FollowedSymlinkR\bsymlinks\"\x88\x03\n" +
+	"\bsymlinks\x18\x05 \x03(\v2\x1a.shotfs.v1.FollowedSymlinkR\bsymlinks\"\xb3\x03\n" +
 	"\n" +
 	"WatchEvent\x12-\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x19.shotfs.v1.WatchEventTypeR\x04type\x12\x12\n" +
@@ -2493,7 +2597,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12\x1c\n" +
 	"\tdirectory\x18\v \x01(\x04R\tdirectory\x12-\n" +
-	"\x12previous_directory\x18\f \x01(\x04R\x11previousDirectory\"V\n" +
+	"\x12previous_directory\x18\f \x01(\x04R\x11previousDirectory\x12)\n" +
+	"\x06author\x18Z \x01(\v2\x11.shotfs.v1.AuthorR\x06author\"V\n" +
 	"\rWatchResponse\x12-\n" +
 	"\x06events\x18\x01 \x03(\v2\x15.shotfs.v1.WatchEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x97\x01\n" +
@@ -2507,8 +2612,9 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"may_delete\x18\x02 \x01(\bR\tmayDelete\x12)\n" +
 	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\x12#\n" +
-	"\rforeign_store\x18\x04 \x01(\bR\fforeignStore\"\x13\n" +
-	"\x11MetaStatusRequest\"\x8b\a\n" +
+	"\rforeign_store\x18\x04 \x01(\bR\fforeignStore\"?\n" +
+	"\x11MetaStatusRequest\x12*\n" +
+	"\x04load\x18Z \x01(\v2\x16.shotfs.v1.LoadRequestR\x04load\"\xe0\a\n" +
 	"\n" +
 	"MetaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2538,7 +2644,9 @@ const file_meta_proto_rawDesc = "" +
 	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x12'\n" +
 	"\x0fbacklog_problem\x183 \x01(\fR\x0ebacklogProblem\x12\x1b\n" +
 	"\tdisk_full\x18< \x01(\bR\bdiskFull\x12(\n" +
-	"\x10has_loss_consent\x18P \x01(\bR\x0ehasLossConsent\x1a<\n" +
+	"\x10has_loss_consent\x18P \x01(\bR\x0ehasLossConsent\x12*\n" +
+	"\x05usage\x18Z \x01(\v2\x14.shotfs.v1.TreeUsageR\x05usage\x12'\n" +
+	"\x04load\x18[ \x01(\v2\x13.shotfs.v1.SiteLoadR\x04load\x1a<\n" +
 	"\x0eStreamIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xdd\x02\n" +
@@ -2640,24 +2748,32 @@ var file_meta_proto_goTypes = []any{
 	(*NameHistoryQuery)(nil),     // 35: shotfs.v1.NameHistoryQuery
 	(*PastInodeQuery)(nil),       // 36: shotfs.v1.PastInodeQuery
 	(*PastAccessQuery)(nil),      // 37: shotfs.v1.PastAccessQuery
-	(*SnapshotsWithinQuery)(nil), // 38: shotfs.v1.SnapshotsWithinQuery
-	(*SnapshotUsageQuery)(nil),   // 39: shotfs.v1.SnapshotUsageQuery
-	(*Inode)(nil),                // 40: shotfs.v1.Inode
-	(*Version)(nil),              // 41: shotfs.v1.Version
-	(*NameHistory)(nil),          // 42: shotfs.v1.NameHistory
-	(*PastInodeStatus)(nil),      // 43: shotfs.v1.PastInodeStatus
-	(*Snapshot)(nil),             // 44: shotfs.v1.Snapshot
-	(*SnapshotUsage)(nil),        // 45: shotfs.v1.SnapshotUsage
-	(*Pin)(nil),                  // 46: shotfs.v1.Pin
-	(*GrantLease)(nil),           // 47: shotfs.v1.GrantLease
-	(*MutationResult)(nil),       // 48: shotfs.v1.MutationResult
-	(*FollowedSymlink)(nil),      // 49: shotfs.v1.FollowedSymlink
-	(FileType)(0),                // 50: shotfs.v1.FileType
-	(*ChunkStamp)(nil),           // 51: shotfs.v1.ChunkStamp
-	(*StoreStamp)(nil),           // 52: shotfs.v1.StoreStamp
-	(*StampStatus)(nil),          // 53: shotfs.v1.StampStatus
-	(*OfflineState)(nil),         // 54: shotfs.v1.OfflineState
-	(NodeState)(0),               // 55: shotfs.v1.NodeState
+	(*RetainedQuery)(nil),        // 38: shotfs.v1.RetainedQuery
+	(*SnapshotsWithinQuery)(nil), // 39: shotfs.v1.SnapshotsWithinQuery
+	(*SnapshotUsageQuery)(nil),   // 40: shotfs.v1.SnapshotUsageQuery
+	(*Inode)(nil),                // 41: shotfs.v1.Inode
+	(*Version)(nil),              // 42: shotfs.v1.Version
+	(*NameHistory)(nil),          // 43: shotfs.v1.NameHistory
+	(*PastInodeStatus)(nil),      // 44: shotfs.v1.PastInodeStatus
+	(*Snapshot)(nil),             // 45: shotfs.v1.Snapshot
+	(*SnapshotUsage)(nil),        // 46: shotfs.v1.SnapshotUsage
+	(*UsageAnswer)(nil),          // 47: shotfs.v1.UsageAnswer
+	(*RetainedPage)(nil),         // 48: shotfs.v1.RetainedPage
+	(*Pin)(nil),                  // 49: shotfs.v1.Pin
+	(*ClientLoad)(nil),           // 50: shotfs.v1.ClientLoad
+	(*GrantLease)(nil),           // 51: shotfs.v1.GrantLease
+	(*MutationResult)(nil),       // 52: shotfs.v1.MutationResult
+	(*FollowedSymlink)(nil),      // 53: shotfs.v1.FollowedSymlink
+	(FileType)(0),                // 54: shotfs.v1.FileType
+	(*Author)(nil),               // 55: shotfs.v1.Author
+	(*ChunkStamp)(nil),           // 56: shotfs.v1.ChunkStamp
+	(*StoreStamp)(nil),           // 57: shotfs.v1.StoreStamp
+	(*LoadRequest)(nil),          // 58: shotfs.v1.LoadRequest
+	(*StampStatus)(nil),          // 59: shotfs.v1.StampStatus
+	(*OfflineState)(nil),         // 60: shotfs.v1.OfflineState
+	(*TreeUsage)(nil),            // 61: shotfs.v1.TreeUsage
+	(*SiteLoad)(nil),             // 62: shotfs.v1.SiteLoad
+	(NodeState)(0),               // 63: shotfs.v1.NodeState
 }
 var file_meta_proto_depIdxs = []int32{
 	30, // 0: shotfs.v1.RelayedMutation.mutation:type_name -> shotfs.v1.Mutation
@@ -2675,63 +2791,71 @@ var file_meta_proto_depIdxs = []int32{
 	35, // 12: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
 	36, // 13: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
 	37, // 14: shotfs.v1.Query.past_access:type_name -> shotfs.v1.PastAccessQuery
-	38, // 15: shotfs.v1.Query.snapshots_within:type_name -> shotfs.v1.SnapshotsWithinQuery
-	39, // 16: shotfs.v1.Query.snapshot_usage:type_name -> shotfs.v1.SnapshotUsageQuery
-	40, // 17: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
-	31, // 18: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
-	40, // 19: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
-	10, // 20: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
-	41, // 21: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
-	42, // 22: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
-	43, // 23: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
-	44, // 24: shotfs.v1.Answer.snapshots:type_name -> shotfs.v1.Snapshot
-	45, // 25: shotfs.v1.Answer.snapshot_usage:type_name -> shotfs.v1.SnapshotUsage
-	46, // 26: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
-	13, // 27: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	12, // 28: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
-	47, // 29: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
-	14, // 30: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
-	48, // 31: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
-	49, // 32: shotfs.v1.WatchRequest.symlinks:type_name -> shotfs.v1.FollowedSymlink
-	0,  // 33: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	50, // 34: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
-	20, // 35: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	51, // 36: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	52, // 37: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
-	1,  // 38: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
-	26, // 39: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	6,  // 40: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	13, // 41: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	53, // 42: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
-	29, // 43: shotfs.v1.MetaStatus.stream_ids:type_name -> shotfs.v1.MetaStatus.StreamIdsEntry
-	27, // 44: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
-	54, // 45: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
-	55, // 46: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	4,  // 47: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	30, // 48: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	3,  // 49: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
-	2,  // 50: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
-	12, // 51: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	15, // 52: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	17, // 53: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	19, // 54: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	22, // 55: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	24, // 56: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	5,  // 57: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	48, // 58: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	48, // 59: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
-	2,  // 60: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
-	14, // 61: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	16, // 62: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	18, // 63: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	21, // 64: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	23, // 65: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	25, // 66: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	57, // [57:67] is the sub-list for method output_type
-	47, // [47:57] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	38, // 15: shotfs.v1.Query.list_retained:type_name -> shotfs.v1.RetainedQuery
+	39, // 16: shotfs.v1.Query.snapshots_within:type_name -> shotfs.v1.SnapshotsWithinQuery
+	40, // 17: shotfs.v1.Query.snapshot_usage:type_name -> shotfs.v1.SnapshotUsageQuery
+	41, // 18: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
+	31, // 19: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
+	41, // 20: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
+	10, // 21: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
+	42, // 22: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
+	43, // 23: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
+	44, // 24: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
+	45, // 25: shotfs.v1.Answer.snapshots:type_name -> shotfs.v1.Snapshot
+	46, // 26: shotfs.v1.Answer.snapshot_usage:type_name -> shotfs.v1.SnapshotUsage
+	47, // 27: shotfs.v1.Answer.usage:type_name -> shotfs.v1.UsageAnswer
+	48, // 28: shotfs.v1.Answer.retained:type_name -> shotfs.v1.RetainedPage
+	49, // 29: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
+	13, // 30: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	50, // 31: shotfs.v1.RenewLeaseRequest.load:type_name -> shotfs.v1.ClientLoad
+	12, // 32: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
+	51, // 33: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
+	14, // 34: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
+	52, // 35: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
+	53, // 36: shotfs.v1.WatchRequest.symlinks:type_name -> shotfs.v1.FollowedSymlink
+	0,  // 37: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
+	54, // 38: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	55, // 39: shotfs.v1.WatchEvent.author:type_name -> shotfs.v1.Author
+	20, // 40: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
+	56, // 41: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	57, // 42: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
+	1,  // 43: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
+	58, // 44: shotfs.v1.MetaStatusRequest.load:type_name -> shotfs.v1.LoadRequest
+	26, // 45: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	6,  // 46: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	13, // 47: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	59, // 48: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
+	29, // 49: shotfs.v1.MetaStatus.stream_ids:type_name -> shotfs.v1.MetaStatus.StreamIdsEntry
+	27, // 50: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
+	60, // 51: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
+	61, // 52: shotfs.v1.MetaStatus.usage:type_name -> shotfs.v1.TreeUsage
+	62, // 53: shotfs.v1.MetaStatus.load:type_name -> shotfs.v1.SiteLoad
+	63, // 54: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	4,  // 55: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	30, // 56: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	3,  // 57: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
+	2,  // 58: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
+	12, // 59: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	15, // 60: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	17, // 61: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	19, // 62: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	22, // 63: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	24, // 64: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	5,  // 65: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	52, // 66: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	52, // 67: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
+	2,  // 68: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
+	14, // 69: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	16, // 70: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	18, // 71: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	21, // 72: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	23, // 73: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	25, // 74: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	65, // [65:75] is the sub-list for method output_type
+	55, // [55:65] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2741,9 +2865,11 @@ func file_meta_proto_init() {
 	}
 	file_common_proto_init()
 	file_history_proto_init()
+	file_load_proto_init()
 	file_mutation_proto_init()
 	file_snapshot_proto_init()
 	file_stamp_proto_init()
+	file_usage_proto_init()
 	file_meta_proto_msgTypes[5].OneofWrappers = []any{
 		(*Query_Lookup)(nil),
 		(*Query_GetInode)(nil),
@@ -2755,6 +2881,8 @@ func file_meta_proto_init() {
 		(*Query_NameHistory)(nil),
 		(*Query_PastInode)(nil),
 		(*Query_PastAccess)(nil),
+		(*Query_GetUsage)(nil),
+		(*Query_ListRetained)(nil),
 		(*Query_ListSnapshots)(nil),
 		(*Query_SnapshotsWithin)(nil),
 		(*Query_SnapshotUsage)(nil),

@@ -203,6 +203,7 @@ type Mutation struct {
 	// Unless absent, the owner checks this user's permission for a RemoveEntry, RenameEntry or SetAttributes,
 	// because the caller's kernel may have checked an earlier state. Ignored below cluster version 4.
 	Caller *Credentials `protobuf:"bytes,8,opt,name=caller,proto3" json:"caller,omitempty"`
+	Author *Author      `protobuf:"bytes,93,opt,name=author,proto3" json:"author,omitempty"` // Ignored below cluster version 5.
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Mutation_CommitFile
@@ -240,6 +241,9 @@ type Mutation struct {
 	//	*Mutation_BeginOfflineMode
 	//	*Mutation_AddDeferredCopies
 	//	*Mutation_EndOfflineMode
+	//	*Mutation_SetQuota
+	//	*Mutation_PurgeVersions
+	//	*Mutation_BackfillUsage
 	//	*Mutation_CreateSnapshot
 	//	*Mutation_DeleteSnapshot
 	//	*Mutation_FinishSnapshot
@@ -310,6 +314,13 @@ func (x *Mutation) GetLockLease() uint64 {
 func (x *Mutation) GetCaller() *Credentials {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *Mutation) GetAuthor() *Author {
+	if x != nil {
+		return x.Author
 	}
 	return nil
 }
@@ -636,6 +647,33 @@ func (x *Mutation) GetEndOfflineMode() *EndOfflineMode {
 	return nil
 }
 
+func (x *Mutation) GetSetQuota() *SetQuota {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetQuota); ok {
+			return x.SetQuota
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetPurgeVersions() *PurgeVersions {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_PurgeVersions); ok {
+			return x.PurgeVersions
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetBackfillUsage() *BackfillUsage {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_BackfillUsage); ok {
+			return x.BackfillUsage
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetCreateSnapshot() *CreateSnapshot {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_CreateSnapshot); ok {
@@ -817,6 +855,18 @@ type Mutation_EndOfflineMode struct {
 	EndOfflineMode *EndOfflineMode `protobuf:"bytes,72,opt,name=end_offline_mode,json=endOfflineMode,proto3,oneof"`
 }
 
+type Mutation_SetQuota struct {
+	SetQuota *SetQuota `protobuf:"bytes,90,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
+type Mutation_PurgeVersions struct {
+	PurgeVersions *PurgeVersions `protobuf:"bytes,91,opt,name=purge_versions,json=purgeVersions,proto3,oneof"`
+}
+
+type Mutation_BackfillUsage struct {
+	BackfillUsage *BackfillUsage `protobuf:"bytes,92,opt,name=backfill_usage,json=backfillUsage,proto3,oneof"`
+}
+
 type Mutation_CreateSnapshot struct {
 	CreateSnapshot *CreateSnapshot `protobuf:"bytes,100,opt,name=create_snapshot,json=createSnapshot,proto3,oneof"`
 }
@@ -902,6 +952,12 @@ func (*Mutation_BeginOfflineMode) isMutation_Operation() {}
 func (*Mutation_AddDeferredCopies) isMutation_Operation() {}
 
 func (*Mutation_EndOfflineMode) isMutation_Operation() {}
+
+func (*Mutation_SetQuota) isMutation_Operation() {}
+
+func (*Mutation_PurgeVersions) isMutation_Operation() {}
+
+func (*Mutation_BackfillUsage) isMutation_Operation() {}
 
 func (*Mutation_CreateSnapshot) isMutation_Operation() {}
 
@@ -3556,11 +3612,11 @@ var File_mutation_proto protoreflect.FileDescriptor
 
 const file_mutation_proto_rawDesc = "" +
 	"\n" +
-	"\x0emutation.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0esnapshot.proto\"f\n" +
+	"\x0emutation.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"f\n" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xaa\x15\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\x8f\x17\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -3568,7 +3624,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\x06origin\x18\x03 \x01(\rR\x06origin\x12\x1d\n" +
 	"\n" +
 	"lock_lease\x18\x04 \x01(\x04R\tlockLease\x12.\n" +
-	"\x06caller\x18\b \x01(\v2\x16.shotfs.v1.CredentialsR\x06caller\x128\n" +
+	"\x06caller\x18\b \x01(\v2\x16.shotfs.v1.CredentialsR\x06caller\x12)\n" +
+	"\x06author\x18] \x01(\v2\x11.shotfs.v1.AuthorR\x06author\x128\n" +
 	"\vcommit_file\x18\n" +
 	" \x01(\v2\x15.shotfs.v1.CommitFileH\x00R\n" +
 	"commitFile\x12;\n" +
@@ -3609,7 +3666,10 @@ const file_mutation_proto_rawDesc = "" +
 	"\x14expire_save_outcomes\x18< \x01(\v2\x1d.shotfs.v1.ExpireSaveOutcomesH\x00R\x12expireSaveOutcomes\x12K\n" +
 	"\x12begin_offline_mode\x18F \x01(\v2\x1b.shotfs.v1.BeginOfflineModeH\x00R\x10beginOfflineMode\x12N\n" +
 	"\x13add_deferred_copies\x18G \x01(\v2\x1c.shotfs.v1.AddDeferredCopiesH\x00R\x11addDeferredCopies\x12E\n" +
-	"\x10end_offline_mode\x18H \x01(\v2\x19.shotfs.v1.EndOfflineModeH\x00R\x0eendOfflineMode\x12D\n" +
+	"\x10end_offline_mode\x18H \x01(\v2\x19.shotfs.v1.EndOfflineModeH\x00R\x0eendOfflineMode\x122\n" +
+	"\tset_quota\x18Z \x01(\v2\x13.shotfs.v1.SetQuotaH\x00R\bsetQuota\x12A\n" +
+	"\x0epurge_versions\x18[ \x01(\v2\x18.shotfs.v1.PurgeVersionsH\x00R\rpurgeVersions\x12A\n" +
+	"\x0ebackfill_usage\x18\\ \x01(\v2\x18.shotfs.v1.BackfillUsageH\x00R\rbackfillUsage\x12D\n" +
 	"\x0fcreate_snapshot\x18d \x01(\v2\x19.shotfs.v1.CreateSnapshotH\x00R\x0ecreateSnapshot\x12D\n" +
 	"\x0fdelete_snapshot\x18e \x01(\v2\x19.shotfs.v1.DeleteSnapshotH\x00R\x0edeleteSnapshot\x12D\n" +
 	"\x0ffinish_snapshot\x18f \x01(\v2\x19.shotfs.v1.FinishSnapshotH\x00R\x0efinishSnapshot\x12G\n" +
@@ -3901,114 +3961,122 @@ var file_mutation_proto_goTypes = []any{
 	nil,                          // 47: shotfs.v1.AcknowledgeDeletions.CursorsEntry
 	nil,                          // 48: shotfs.v1.SetLocalValue.ValuesEntry
 	(*Credentials)(nil),          // 49: shotfs.v1.Credentials
-	(*CreateSnapshot)(nil),       // 50: shotfs.v1.CreateSnapshot
-	(*DeleteSnapshot)(nil),       // 51: shotfs.v1.DeleteSnapshot
-	(*FinishSnapshot)(nil),       // 52: shotfs.v1.FinishSnapshot
-	(*ReviewPreserved)(nil),      // 53: shotfs.v1.ReviewPreserved
-	(*Inode)(nil),                // 54: shotfs.v1.Inode
-	(*Lock)(nil),                 // 55: shotfs.v1.Lock
-	(*Link)(nil),                 // 56: shotfs.v1.Link
-	(*Version)(nil),              // 57: shotfs.v1.Version
-	(*Chunk)(nil),                // 58: shotfs.v1.Chunk
-	(*Xattr)(nil),                // 59: shotfs.v1.Xattr
-	(FileType)(0),                // 60: shotfs.v1.FileType
-	(NodeState)(0),               // 61: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 62: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 63: shotfs.v1.Pin
+	(*Author)(nil),               // 50: shotfs.v1.Author
+	(*SetQuota)(nil),             // 51: shotfs.v1.SetQuota
+	(*PurgeVersions)(nil),        // 52: shotfs.v1.PurgeVersions
+	(*BackfillUsage)(nil),        // 53: shotfs.v1.BackfillUsage
+	(*CreateSnapshot)(nil),       // 54: shotfs.v1.CreateSnapshot
+	(*DeleteSnapshot)(nil),       // 55: shotfs.v1.DeleteSnapshot
+	(*FinishSnapshot)(nil),       // 56: shotfs.v1.FinishSnapshot
+	(*ReviewPreserved)(nil),      // 57: shotfs.v1.ReviewPreserved
+	(*Inode)(nil),                // 58: shotfs.v1.Inode
+	(*Lock)(nil),                 // 59: shotfs.v1.Lock
+	(*Link)(nil),                 // 60: shotfs.v1.Link
+	(*Version)(nil),              // 61: shotfs.v1.Version
+	(*Chunk)(nil),                // 62: shotfs.v1.Chunk
+	(*Xattr)(nil),                // 63: shotfs.v1.Xattr
+	(FileType)(0),                // 64: shotfs.v1.FileType
+	(NodeState)(0),               // 65: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 66: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 67: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
 	49, // 1: shotfs.v1.Mutation.caller:type_name -> shotfs.v1.Credentials
-	5,  // 2: shotfs.v1.Mutation.commit_file:type_name -> shotfs.v1.CommitFile
-	12, // 3: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
-	16, // 4: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
-	17, // 5: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
-	18, // 6: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
-	19, // 7: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
-	20, // 8: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
-	21, // 9: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
-	22, // 10: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
-	23, // 11: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
-	25, // 12: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
-	24, // 13: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
-	12, // 14: shotfs.v1.Mutation.start_tree:type_name -> shotfs.v1.CreateInode
-	13, // 15: shotfs.v1.Mutation.create_entries:type_name -> shotfs.v1.CreateEntries
-	15, // 16: shotfs.v1.Mutation.publish_tree:type_name -> shotfs.v1.PublishTree
-	14, // 17: shotfs.v1.Mutation.abandon_tree:type_name -> shotfs.v1.StagedTree
-	26, // 18: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
-	29, // 19: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
-	28, // 20: shotfs.v1.Mutation.revoke_leases:type_name -> shotfs.v1.RevokeLeases
-	30, // 21: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
-	31, // 22: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
-	32, // 23: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
-	33, // 24: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
-	34, // 25: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
-	35, // 26: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
-	37, // 27: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
-	38, // 28: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
-	39, // 29: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
-	40, // 30: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
-	41, // 31: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	42, // 32: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
-	10, // 33: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	43, // 34: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
-	45, // 35: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
-	44, // 36: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
-	50, // 37: shotfs.v1.Mutation.create_snapshot:type_name -> shotfs.v1.CreateSnapshot
-	51, // 38: shotfs.v1.Mutation.delete_snapshot:type_name -> shotfs.v1.DeleteSnapshot
-	52, // 39: shotfs.v1.Mutation.finish_snapshot:type_name -> shotfs.v1.FinishSnapshot
-	53, // 40: shotfs.v1.Mutation.review_preserved:type_name -> shotfs.v1.ReviewPreserved
-	54, // 41: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	27, // 42: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	55, // 43: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	56, // 44: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 45: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	57, // 46: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	11, // 47: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	11, // 48: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	8,  // 49: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	2,  // 50: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	9,  // 51: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	8,  // 52: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	7,  // 53: shotfs.v1.CommitFile.writers:type_name -> shotfs.v1.Writer
-	6,  // 54: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
-	58, // 55: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
-	49, // 56: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
-	56, // 57: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	59, // 58: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 59: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	56, // 60: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	60, // 61: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	11, // 62: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	12, // 63: shotfs.v1.CreateEntries.inodes:type_name -> shotfs.v1.CreateInode
-	5,  // 64: shotfs.v1.CreateEntries.files:type_name -> shotfs.v1.CommitFile
-	20, // 65: shotfs.v1.CreateEntries.attributes:type_name -> shotfs.v1.SetAttributes
-	56, // 66: shotfs.v1.StagedTree.link:type_name -> shotfs.v1.Link
-	14, // 67: shotfs.v1.PublishTree.tree:type_name -> shotfs.v1.StagedTree
-	56, // 68: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	56, // 69: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	56, // 70: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	56, // 71: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	56, // 72: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	11, // 73: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	55, // 74: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	56, // 75: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	56, // 76: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	56, // 77: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	11, // 78: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	61, // 79: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	62, // 80: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	36, // 81: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	36, // 82: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	63, // 83: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	47, // 84: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	48, // 85: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	46, // 86: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	50, // 2: shotfs.v1.Mutation.author:type_name -> shotfs.v1.Author
+	5,  // 3: shotfs.v1.Mutation.commit_file:type_name -> shotfs.v1.CommitFile
+	12, // 4: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
+	16, // 5: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
+	17, // 6: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
+	18, // 7: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
+	19, // 8: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
+	20, // 9: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
+	21, // 10: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
+	22, // 11: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
+	23, // 12: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
+	25, // 13: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
+	24, // 14: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
+	12, // 15: shotfs.v1.Mutation.start_tree:type_name -> shotfs.v1.CreateInode
+	13, // 16: shotfs.v1.Mutation.create_entries:type_name -> shotfs.v1.CreateEntries
+	15, // 17: shotfs.v1.Mutation.publish_tree:type_name -> shotfs.v1.PublishTree
+	14, // 18: shotfs.v1.Mutation.abandon_tree:type_name -> shotfs.v1.StagedTree
+	26, // 19: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
+	29, // 20: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
+	28, // 21: shotfs.v1.Mutation.revoke_leases:type_name -> shotfs.v1.RevokeLeases
+	30, // 22: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
+	31, // 23: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
+	32, // 24: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
+	33, // 25: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
+	34, // 26: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
+	35, // 27: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
+	37, // 28: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
+	38, // 29: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
+	39, // 30: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
+	40, // 31: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
+	41, // 32: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
+	42, // 33: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	10, // 34: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	43, // 35: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
+	45, // 36: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
+	44, // 37: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
+	51, // 38: shotfs.v1.Mutation.set_quota:type_name -> shotfs.v1.SetQuota
+	52, // 39: shotfs.v1.Mutation.purge_versions:type_name -> shotfs.v1.PurgeVersions
+	53, // 40: shotfs.v1.Mutation.backfill_usage:type_name -> shotfs.v1.BackfillUsage
+	54, // 41: shotfs.v1.Mutation.create_snapshot:type_name -> shotfs.v1.CreateSnapshot
+	55, // 42: shotfs.v1.Mutation.delete_snapshot:type_name -> shotfs.v1.DeleteSnapshot
+	56, // 43: shotfs.v1.Mutation.finish_snapshot:type_name -> shotfs.v1.FinishSnapshot
+	57, // 44: shotfs.v1.Mutation.review_preserved:type_name -> shotfs.v1.ReviewPreserved
+	58, // 45: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	27, // 46: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	59, // 47: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	60, // 48: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 49: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	61, // 50: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	11, // 51: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	11, // 52: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	8,  // 53: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	2,  // 54: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
+	9,  // 55: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	8,  // 56: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	7,  // 57: shotfs.v1.CommitFile.writers:type_name -> shotfs.v1.Writer
+	6,  // 58: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
+	62, // 59: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
+	49, // 60: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
+	60, // 61: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	63, // 62: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 63: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	60, // 64: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	64, // 65: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	11, // 66: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	12, // 67: shotfs.v1.CreateEntries.inodes:type_name -> shotfs.v1.CreateInode
+	5,  // 68: shotfs.v1.CreateEntries.files:type_name -> shotfs.v1.CommitFile
+	20, // 69: shotfs.v1.CreateEntries.attributes:type_name -> shotfs.v1.SetAttributes
+	60, // 70: shotfs.v1.StagedTree.link:type_name -> shotfs.v1.Link
+	14, // 71: shotfs.v1.PublishTree.tree:type_name -> shotfs.v1.StagedTree
+	60, // 72: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	60, // 73: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	60, // 74: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	60, // 75: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	60, // 76: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	11, // 77: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	59, // 78: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	60, // 79: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	60, // 80: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	60, // 81: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	11, // 82: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	65, // 83: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	66, // 84: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	36, // 85: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	36, // 86: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	67, // 87: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	47, // 88: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	48, // 89: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	46, // 90: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -4018,6 +4086,7 @@ func file_mutation_proto_init() {
 	}
 	file_common_proto_init()
 	file_snapshot_proto_init()
+	file_usage_proto_init()
 	file_mutation_proto_msgTypes[1].OneofWrappers = []any{
 		(*Mutation_CommitFile)(nil),
 		(*Mutation_CreateInode)(nil),
@@ -4054,6 +4123,9 @@ func file_mutation_proto_init() {
 		(*Mutation_BeginOfflineMode)(nil),
 		(*Mutation_AddDeferredCopies)(nil),
 		(*Mutation_EndOfflineMode)(nil),
+		(*Mutation_SetQuota)(nil),
+		(*Mutation_PurgeVersions)(nil),
+		(*Mutation_BackfillUsage)(nil),
 		(*Mutation_CreateSnapshot)(nil),
 		(*Mutation_DeleteSnapshot)(nil),
 		(*Mutation_FinishSnapshot)(nil),

@@ -1028,6 +1028,7 @@ type Record struct {
 	Effects      []*Effect              `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
 	Events       []*RecordEvent         `protobuf:"bytes,8,rep,name=events,proto3" json:"events,omitempty"`
 	Origin       uint32                 `protobuf:"varint,9,opt,name=origin,proto3" json:"origin,omitempty"` // The site of the caller.
+	Author       *Author                `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"` // From format 5, for a record with events.
 	Body         []byte                 `protobuf:"bytes,13,opt,name=body,proto3" json:"body,omitempty"`     // From format 3: the encoding of the fields above by the record's site. See core.PackRecord.
 	Hash         []byte                 `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`     // SHA-256 of that encoding.
 	// The bytes of each new inline chunk in effects, in order. An element is empty
@@ -1131,6 +1132,13 @@ func (x *Record) GetOrigin() uint32 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *Record) GetAuthor() *Author {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 func (x *Record) GetBody() []byte {
@@ -1296,6 +1304,7 @@ type Effect struct {
 	//	*Effect_SetExcludedSites
 	//	*Effect_SetStaging
 	//	*Effect_SettleDeparture
+	//	*Effect_SetQuota
 	//	*Effect_RaiseSaveHorizon
 	//	*Effect_Snapshot
 	Change isEffect_Change `protobuf_oneof:"change"`
@@ -1611,6 +1620,15 @@ func (x *Effect) GetSettleDeparture() *Departure {
 	return nil
 }
 
+func (x *Effect) GetSetQuota() *Quota {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_SetQuota); ok {
+			return x.SetQuota
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetRaiseSaveHorizon() int64 {
 	if x != nil {
 		if x, ok := x.Change.(*Effect_RaiseSaveHorizon); ok {
@@ -1763,6 +1781,10 @@ type Effect_SettleDeparture struct {
 	SettleDeparture *Departure `protobuf:"bytes,43,opt,name=settle_departure,json=settleDeparture,proto3,oneof"`
 }
 
+type Effect_SetQuota struct {
+	SetQuota *Quota `protobuf:"bytes,90,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
 type Effect_RaiseSaveHorizon struct {
 	RaiseSaveHorizon int64 `protobuf:"varint,30,opt,name=raise_save_horizon,json=raiseSaveHorizon,proto3,oneof"` // Outcomes with a lower SaveId.time are removed.
 }
@@ -1828,6 +1850,8 @@ func (*Effect_SetExcludedSites) isEffect_Change() {}
 func (*Effect_SetStaging) isEffect_Change() {}
 
 func (*Effect_SettleDeparture) isEffect_Change() {}
+
+func (*Effect_SetQuota) isEffect_Change() {}
 
 func (*Effect_RaiseSaveHorizon) isEffect_Change() {}
 
@@ -2670,7 +2694,7 @@ var File_record_proto protoreflect.FileDescriptor
 const file_record_proto_rawDesc = "" +
 	"\n" +
 	"\frecord.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\n" +
-	"meta.proto\x1a\x0emutation.proto\x1a\x0esnapshot.proto\"\xa0\x05\n" +
+	"meta.proto\x1a\x0emutation.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"\xa0\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12;\n" +
@@ -2732,7 +2756,7 @@ const file_record_proto_rawDesc = "" +
 	"\tStatePage\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12'\n" +
 	"\x04keys\x18\x02 \x01(\v2\x13.shotfs.v1.KeyRangeR\x04keys\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\fR\x05table\"\xdd\x03\n" +
+	"\x05table\x18\x03 \x01(\fR\x05table\"\x88\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -2742,7 +2766,9 @@ const file_record_proto_rawDesc = "" +
 	"\rprevious_hash\x18\x06 \x01(\fR\fpreviousHash\x12+\n" +
 	"\aeffects\x18\a \x03(\v2\x11.shotfs.v1.EffectR\aeffects\x12.\n" +
 	"\x06events\x18\b \x03(\v2\x16.shotfs.v1.RecordEventR\x06events\x12\x16\n" +
-	"\x06origin\x18\t \x01(\rR\x06origin\x12\x12\n" +
+	"\x06origin\x18\t \x01(\rR\x06origin\x12)\n" +
+	"\x06author\x18\n" +
+	" \x01(\v2\x11.shotfs.v1.AuthorR\x06author\x12\x12\n" +
 	"\x04body\x18\r \x01(\fR\x04body\x12\x12\n" +
 	"\x04hash\x18\x0e \x01(\fR\x04hash\x12\x1f\n" +
 	"\vinline_data\x18\x0f \x03(\fR\n" +
@@ -2756,7 +2782,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\xeb\x0e\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\x9c\x0f\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2797,7 +2823,8 @@ const file_record_proto_rawDesc = "" +
 	"\x12set_excluded_sites\x18x \x01(\v2\x18.shotfs.v1.ExcludedSitesH\x00R\x10setExcludedSites\x12;\n" +
 	"\vset_staging\x18n \x01(\v2\x18.shotfs.v1.StagingEffectH\x00R\n" +
 	"setStaging\x12A\n" +
-	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12.\n" +
+	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12/\n" +
+	"\tset_quota\x18Z \x01(\v2\x10.shotfs.v1.QuotaH\x00R\bsetQuota\x12.\n" +
 	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizon\x127\n" +
 	"\bsnapshot\x18d \x01(\v2\x19.shotfs.v1.SnapshotEffectH\x00R\bsnapshot\x12.\n" +
 	"\x13history_expiry_time\x18( \x01(\x03R\x11historyExpiryTime\x12,\n" +
@@ -2923,24 +2950,26 @@ var file_record_proto_goTypes = []any{
 	(*SiteInfo)(nil),          // 32: shotfs.v1.SiteInfo
 	(*Pin)(nil),               // 33: shotfs.v1.Pin
 	(*PartialStability)(nil),  // 34: shotfs.v1.PartialStability
-	(*DeferredCopy)(nil),      // 35: shotfs.v1.DeferredCopy
-	(WatchEventType)(0),       // 36: shotfs.v1.WatchEventType
-	(*Link)(nil),              // 37: shotfs.v1.Link
-	(FileType)(0),             // 38: shotfs.v1.FileType
-	(*AttributeChange)(nil),   // 39: shotfs.v1.AttributeChange
-	(*LocationChange)(nil),    // 40: shotfs.v1.LocationChange
-	(*Lease)(nil),             // 41: shotfs.v1.Lease
-	(*SetNodeState)(nil),      // 42: shotfs.v1.SetNodeState
-	(*AddSite)(nil),           // 43: shotfs.v1.AddSite
-	(*SetPrefetchPins)(nil),   // 44: shotfs.v1.SetPrefetchPins
-	(*SnapshotEffect)(nil),    // 45: shotfs.v1.SnapshotEffect
-	(*Version)(nil),           // 46: shotfs.v1.Version
-	(*Chunk)(nil),             // 47: shotfs.v1.Chunk
-	(*Lock)(nil),              // 48: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 49: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 50: shotfs.v1.RequestId
-	(*SaveId)(nil),            // 51: shotfs.v1.SaveId
-	(*Error)(nil),             // 52: shotfs.v1.Error
+	(*Author)(nil),            // 35: shotfs.v1.Author
+	(*DeferredCopy)(nil),      // 36: shotfs.v1.DeferredCopy
+	(WatchEventType)(0),       // 37: shotfs.v1.WatchEventType
+	(*Link)(nil),              // 38: shotfs.v1.Link
+	(FileType)(0),             // 39: shotfs.v1.FileType
+	(*AttributeChange)(nil),   // 40: shotfs.v1.AttributeChange
+	(*LocationChange)(nil),    // 41: shotfs.v1.LocationChange
+	(*Lease)(nil),             // 42: shotfs.v1.Lease
+	(*SetNodeState)(nil),      // 43: shotfs.v1.SetNodeState
+	(*AddSite)(nil),           // 44: shotfs.v1.AddSite
+	(*SetPrefetchPins)(nil),   // 45: shotfs.v1.SetPrefetchPins
+	(*Quota)(nil),             // 46: shotfs.v1.Quota
+	(*SnapshotEffect)(nil),    // 47: shotfs.v1.SnapshotEffect
+	(*Version)(nil),           // 48: shotfs.v1.Version
+	(*Chunk)(nil),             // 49: shotfs.v1.Chunk
+	(*Lock)(nil),              // 50: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 51: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 52: shotfs.v1.RequestId
+	(*SaveId)(nil),            // 53: shotfs.v1.SaveId
+	(*Error)(nil),             // 54: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
@@ -2965,58 +2994,60 @@ var file_record_proto_depIdxs = []int32{
 	11, // 19: shotfs.v1.StatePage.keys:type_name -> shotfs.v1.KeyRange
 	15, // 20: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
 	14, // 21: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
-	35, // 22: shotfs.v1.Record.deferred_copies:type_name -> shotfs.v1.DeferredCopy
-	36, // 23: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
-	37, // 24: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
-	37, // 25: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
-	38, // 26: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
-	17, // 27: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
-	39, // 28: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
-	37, // 29: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
-	37, // 30: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
-	18, // 31: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
-	19, // 32: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
-	27, // 33: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
-	40, // 34: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
-	40, // 35: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
-	20, // 36: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
-	20, // 37: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
-	21, // 38: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
-	24, // 39: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
-	25, // 40: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
-	21, // 41: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
-	41, // 42: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
-	26, // 43: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
-	42, // 44: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
-	43, // 45: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
-	30, // 46: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
-	44, // 47: shotfs.v1.Effect.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
-	22, // 48: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
-	31, // 49: shotfs.v1.Effect.set_excluded_sites:type_name -> shotfs.v1.ExcludedSites
-	16, // 50: shotfs.v1.Effect.set_staging:type_name -> shotfs.v1.StagingEffect
-	23, // 51: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
-	45, // 52: shotfs.v1.Effect.snapshot:type_name -> shotfs.v1.SnapshotEffect
-	37, // 53: shotfs.v1.StagingEffect.link:type_name -> shotfs.v1.Link
-	38, // 54: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	46, // 55: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	47, // 56: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	0,  // 57: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
-	37, // 58: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	48, // 59: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	49, // 60: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	32, // 61: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	50, // 62: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	28, // 63: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	51, // 64: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
-	51, // 65: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	48, // 66: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	52, // 67: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	41, // 68: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	35, // 22: shotfs.v1.Record.author:type_name -> shotfs.v1.Author
+	36, // 23: shotfs.v1.Record.deferred_copies:type_name -> shotfs.v1.DeferredCopy
+	37, // 24: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
+	38, // 25: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
+	38, // 26: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
+	39, // 27: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
+	17, // 28: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
+	40, // 29: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
+	38, // 30: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
+	38, // 31: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
+	18, // 32: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
+	19, // 33: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
+	27, // 34: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
+	41, // 35: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
+	41, // 36: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
+	20, // 37: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
+	20, // 38: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
+	21, // 39: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
+	24, // 40: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
+	25, // 41: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
+	21, // 42: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
+	42, // 43: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
+	26, // 44: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
+	43, // 45: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
+	44, // 46: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
+	30, // 47: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
+	45, // 48: shotfs.v1.Effect.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	22, // 49: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
+	31, // 50: shotfs.v1.Effect.set_excluded_sites:type_name -> shotfs.v1.ExcludedSites
+	16, // 51: shotfs.v1.Effect.set_staging:type_name -> shotfs.v1.StagingEffect
+	23, // 52: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
+	46, // 53: shotfs.v1.Effect.set_quota:type_name -> shotfs.v1.Quota
+	47, // 54: shotfs.v1.Effect.snapshot:type_name -> shotfs.v1.SnapshotEffect
+	38, // 55: shotfs.v1.StagingEffect.link:type_name -> shotfs.v1.Link
+	39, // 56: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	48, // 57: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	49, // 58: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	0,  // 59: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
+	38, // 60: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	50, // 61: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	51, // 62: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	32, // 63: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	52, // 64: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	28, // 65: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	53, // 66: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
+	53, // 67: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	50, // 68: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	54, // 69: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	42, // 70: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3029,6 +3060,7 @@ func file_record_proto_init() {
 	file_meta_proto_init()
 	file_mutation_proto_init()
 	file_snapshot_proto_init()
+	file_usage_proto_init()
 	file_record_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Bootstrap)(nil),
 		(*Command_Mutation)(nil),
@@ -3077,6 +3109,7 @@ func file_record_proto_init() {
 		(*Effect_SetExcludedSites)(nil),
 		(*Effect_SetStaging)(nil),
 		(*Effect_SettleDeparture)(nil),
+		(*Effect_SetQuota)(nil),
 		(*Effect_RaiseSaveHorizon)(nil),
 		(*Effect_Snapshot)(nil),
 	}

@@ -70,8 +70,12 @@ type StoredInode struct {
 	PreservedStateCount    uint32               `protobuf:"varint,102,opt,name=preserved_state_count,json=preservedStateCount,proto3" json:"preserved_state_count,omitempty"`
 	PreservedLinkCount     uint32               `protobuf:"varint,103,opt,name=preserved_link_count,json=preservedLinkCount,proto3" json:"preserved_link_count,omitempty"`
 	ExcludedVersions       *ExcludedVersions    `protobuf:"bytes,120,opt,name=excluded_versions,json=excludedVersions,proto3" json:"excluded_versions,omitempty"` // From cluster version 5.
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// From cluster version 5.
+	ContentUsage  []uint64 `protobuf:"varint,90,rep,packed,name=content_usage,json=contentUsage,proto3" json:"content_usage,omitempty"` // See contentUsage in internal/meta/namespace.
+	Quota         *Quota   `protobuf:"bytes,91,opt,name=quota,proto3" json:"quota,omitempty"`
+	Author        *Author  `protobuf:"bytes,92,opt,name=author,proto3" json:"author,omitempty"` // Of the current version.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredInode) Reset() {
@@ -387,6 +391,27 @@ func (x *StoredInode) GetPreservedLinkCount() uint32 {
 func (x *StoredInode) GetExcludedVersions() *ExcludedVersions {
 	if x != nil {
 		return x.ExcludedVersions
+	}
+	return nil
+}
+
+func (x *StoredInode) GetContentUsage() []uint64 {
+	if x != nil {
+		return x.ContentUsage
+	}
+	return nil
+}
+
+func (x *StoredInode) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *StoredInode) GetAuthor() *Author {
+	if x != nil {
+		return x.Author
 	}
 	return nil
 }
@@ -1219,6 +1244,7 @@ type StoredSettings struct {
 	SnapshotEpoch    []uint64               `protobuf:"varint,100,rep,packed,name=snapshot_epoch,json=snapshotEpoch,proto3" json:"snapshot_epoch,omitempty"`
 	SnapshotCount    uint64                 `protobuf:"varint,101,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	PendingSnapshots []uint64               `protobuf:"varint,102,rep,packed,name=pending_snapshots,json=pendingSnapshots,proto3" json:"pending_snapshots,omitempty"` // In ascending order.
+	HasQuotas        bool                   `protobuf:"varint,90,opt,name=has_quotas,json=hasQuotas,proto3" json:"has_quotas,omitempty"`                              // A quota has been set at some time.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1307,6 +1333,13 @@ func (x *StoredSettings) GetPendingSnapshots() []uint64 {
 		return x.PendingSnapshots
 	}
 	return nil
+}
+
+func (x *StoredSettings) GetHasQuotas() bool {
+	if x != nil {
+		return x.HasQuotas
+	}
+	return false
 }
 
 // StoredTrimMark is the last trimmed record of a stream.
@@ -1762,7 +1795,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\x0emutation.proto\x1a\frecord.proto\x1a\x0esnapshot.proto\"\xd3\f\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\x0emutation.proto\x1a\frecord.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"\xcb\r\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1814,7 +1847,10 @@ const file_storage_proto_rawDesc = "" +
 	"\fsnapshot_ids\x18e \x03(\x04R\vsnapshotIds\x122\n" +
 	"\x15preserved_state_count\x18f \x01(\rR\x13preservedStateCount\x120\n" +
 	"\x14preserved_link_count\x18g \x01(\rR\x12preservedLinkCount\x12H\n" +
-	"\x11excluded_versions\x18x \x01(\v2\x1b.shotfs.v1.ExcludedVersionsR\x10excludedVersionsB\x10\n" +
+	"\x11excluded_versions\x18x \x01(\v2\x1b.shotfs.v1.ExcludedVersionsR\x10excludedVersions\x12#\n" +
+	"\rcontent_usage\x18Z \x03(\x04R\fcontentUsage\x12&\n" +
+	"\x05quota\x18[ \x01(\v2\x10.shotfs.v1.QuotaR\x05quota\x12)\n" +
+	"\x06author\x18\\ \x01(\v2\x11.shotfs.v1.AuthorR\x06authorB\x10\n" +
 	"\x0e_staging_lease\"?\n" +
 	"\x11StoredRemovedLink\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x12\n" +
@@ -1884,7 +1920,7 @@ const file_storage_proto_rawDesc = "" +
 	"exclusions\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xb8\x02\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xd7\x02\n" +
 	"\x0eStoredSettings\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12%\n" +
 	"\x0einitial_format\x18\x0f \x01(\rR\rinitialFormat\x12\x1a\n" +
@@ -1893,7 +1929,9 @@ const file_storage_proto_rawDesc = "" +
 	"\rpolicy_digest\x18\x04 \x01(\fR\fpolicyDigest\x12%\n" +
 	"\x0esnapshot_epoch\x18d \x03(\x04R\rsnapshotEpoch\x12%\n" +
 	"\x0esnapshot_count\x18e \x01(\x04R\rsnapshotCount\x12+\n" +
-	"\x11pending_snapshots\x18f \x03(\x04R\x10pendingSnapshots\"@\n" +
+	"\x11pending_snapshots\x18f \x03(\x04R\x10pendingSnapshots\x12\x1d\n" +
+	"\n" +
+	"has_quotas\x18Z \x01(\bR\thasQuotas\"@\n" +
 	"\x0eStoredTrimMark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xfc\x01\n" +
@@ -1985,16 +2023,18 @@ var file_storage_proto_goTypes = []any{
 	(FileType)(0),                // 23: shotfs.v1.FileType
 	(*Xattr)(nil),                // 24: shotfs.v1.Xattr
 	(*ExcludedVersions)(nil),     // 25: shotfs.v1.ExcludedVersions
-	(*Inode)(nil),                // 26: shotfs.v1.Inode
-	(*Chunk)(nil),                // 27: shotfs.v1.Chunk
-	(*Version)(nil),              // 28: shotfs.v1.Version
-	(*Lease)(nil),                // 29: shotfs.v1.Lease
-	(*SiteInfo)(nil),             // 30: shotfs.v1.SiteInfo
-	(*Exclusion)(nil),            // 31: shotfs.v1.Exclusion
-	(*ChunkDeletion)(nil),        // 32: shotfs.v1.ChunkDeletion
-	(*InstallProgress)(nil),      // 33: shotfs.v1.InstallProgress
-	(*OfflineState)(nil),         // 34: shotfs.v1.OfflineState
-	(NodeState)(0),               // 35: shotfs.v1.NodeState
+	(*Quota)(nil),                // 26: shotfs.v1.Quota
+	(*Author)(nil),               // 27: shotfs.v1.Author
+	(*Inode)(nil),                // 28: shotfs.v1.Inode
+	(*Chunk)(nil),                // 29: shotfs.v1.Chunk
+	(*Version)(nil),              // 30: shotfs.v1.Version
+	(*Lease)(nil),                // 31: shotfs.v1.Lease
+	(*SiteInfo)(nil),             // 32: shotfs.v1.SiteInfo
+	(*Exclusion)(nil),            // 33: shotfs.v1.Exclusion
+	(*ChunkDeletion)(nil),        // 34: shotfs.v1.ChunkDeletion
+	(*InstallProgress)(nil),      // 35: shotfs.v1.InstallProgress
+	(*OfflineState)(nil),         // 36: shotfs.v1.OfflineState
+	(NodeState)(0),               // 37: shotfs.v1.NodeState
 }
 var file_storage_proto_depIdxs = []int32{
 	23, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
@@ -2004,30 +2044,32 @@ var file_storage_proto_depIdxs = []int32{
 	2,  // 4: shotfs.v1.StoredInode.history:type_name -> shotfs.v1.StoredHistory
 	1,  // 5: shotfs.v1.StoredInode.removed_links:type_name -> shotfs.v1.StoredRemovedLink
 	25, // 6: shotfs.v1.StoredInode.excluded_versions:type_name -> shotfs.v1.ExcludedVersions
-	4,  // 7: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
-	26, // 8: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
-	27, // 9: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
-	8,  // 10: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
-	28, // 11: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
-	29, // 12: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
-	30, // 13: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
-	19, // 14: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
-	31, // 15: shotfs.v1.StoredSite.exclusions:type_name -> shotfs.v1.Exclusion
-	12, // 16: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
-	32, // 17: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
-	32, // 18: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
-	20, // 19: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	21, // 20: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	33, // 21: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
-	34, // 22: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
-	22, // 23: shotfs.v1.StoredLocalState.partial_garbage_cursors:type_name -> shotfs.v1.StoredLocalState.PartialGarbageCursorsEntry
-	27, // 24: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
-	35, // 25: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	26, // 7: shotfs.v1.StoredInode.quota:type_name -> shotfs.v1.Quota
+	27, // 8: shotfs.v1.StoredInode.author:type_name -> shotfs.v1.Author
+	4,  // 9: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
+	28, // 10: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
+	29, // 11: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
+	8,  // 12: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
+	30, // 13: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
+	31, // 14: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
+	32, // 15: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
+	19, // 16: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
+	33, // 17: shotfs.v1.StoredSite.exclusions:type_name -> shotfs.v1.Exclusion
+	12, // 18: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
+	34, // 19: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
+	34, // 20: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
+	20, // 21: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	21, // 22: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	35, // 23: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
+	36, // 24: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
+	22, // 25: shotfs.v1.StoredLocalState.partial_garbage_cursors:type_name -> shotfs.v1.StoredLocalState.PartialGarbageCursorsEntry
+	29, // 26: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
+	37, // 27: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -2040,6 +2082,7 @@ func file_storage_proto_init() {
 	file_mutation_proto_init()
 	file_record_proto_init()
 	file_snapshot_proto_init()
+	file_usage_proto_init()
 	file_storage_proto_msgTypes[0].OneofWrappers = []any{}
 	file_storage_proto_msgTypes[3].OneofWrappers = []any{
 		(*StoredHistoryEntry_Removal)(nil),

@@ -83,6 +83,7 @@ func (p *planner) planEarlyExpiry(node *inode, number uint64, endTime int64) (ex
 // applyEarlyExpiry leaves the write of stored to the caller. It keeps an extent that reuses a chunk: the
 // release of that chunk must wait for the descriptors that pin this version.
 func (t *transaction) applyEarlyExpiry(node *inode, stored *pb.StoredVersion, retainedPredecessor uint64) {
+	node.countVersion(stored, -1)
 	stored.Version.Intermediate, stored.RetainedPredecessor = true, retainedPredecessor
 	for _, e := range t.listSupersededExtents(node, stored.Version.Number, stored.Version.Number) {
 		if e.FirstVersion > retainedPredecessor && e.BirthVersion == 0 {

@@ -61,6 +61,7 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 	default:
 		if node := t.modifyInode(effect.GetInode()); t.err == nil {
 			t.applyInodeEffect(node, effect)
+			t.chargeLinkChange(node, effect)
 			t.advanceEpochs(node, effect)
 		}
 	}
@@ -99,6 +100,8 @@ func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 		t.setHolder(node, change.SetHolder)
 	case *pb.Effect_SettleDeparture:
 		t.settleDeparture(node, effect)
+	case *pb.Effect_SetQuota:
+		t.setQuota(node, change.SetQuota)
 	case *pb.Effect_SetOwner:
 		t.setOwner(node, change.SetOwner)
 	default:

@@ -172,6 +172,7 @@ func (t *transaction) expireVersions(node *inode, lastNumber uint64) {
 		if t.recordsHistory() {
 			node.ExpiredVersionTime = max(node.ExpiredVersionTime, stored.SupersedeTime)
 		}
+		node.countVersion(stored, -1)
 		t.deleteKey(makeExpiryKey(stored.ExpiryTime, node.id, getKeyNumber(key, 1)))
 		t.deleteKey(key)
 	}

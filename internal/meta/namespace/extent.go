@@ -209,6 +209,7 @@ func (t *transaction) addExtent(node *inode, chunk *pb.Chunk) {
 		}
 	}
 	t.writeExtent(node, added)
+	node.countChunkExtent(added, keys, 1)
 	t.writeChunkIndex(node, chunk.GetId(), append(keys, added.getKey()))
 }
 
@@ -217,13 +218,18 @@ func (t *transaction) supersedeExtent(node *inode, e extent) {
 	superseded := extent{e.StoredExtent, node.VersionNumber}
 	t.deleteExtent(node, e)
 	t.writeExtent(node, superseded)
-	t.writeChunkIndex(node, e.Chunk.Id, append(t.listOtherExtentKeys(e), superseded.getKey()))
+	keys := t.listOtherExtentKeys(e)
+	node.countChunkExtent(e, keys, -1)
+	node.countChunkExtent(superseded, keys, 1)
+	t.writeChunkIndex(node, e.Chunk.Id, append(keys, superseded.getKey()))
 }
 
 // expireExtent removes e, and releases its chunk unless another extent names it.
 func (t *transaction) expireExtent(node *inode, e extent) {
 	t.deleteExtent(node, e)
-	if keys := t.listOtherExtentKeys(e); len(keys) > 0 {
+	keys := t.listOtherExtentKeys(e)
+	node.countChunkExtent(e, keys, -1)
+	if len(keys) > 0 {
 		t.writeChunkIndex(node, e.Chunk.Id, keys)
 		return
 	}

@@ -18,6 +18,10 @@ type inode struct {
 	isExpired bool
 	// isIndexedUnprotected tells whether tableUnprotected has the inode.
 	isIndexedUnprotected bool
+	// content is set once the Machine has changed a regular file, from cluster version 5.
+	content *contentUsage
+	// chargedPosition is where the totals have a dirty directory.
+	chargedPosition directoryPosition
 }
 
 func (n *inode) isDirectory() bool { return n != nil && n.Type == pb.FileType_FILE_TYPE_DIRECTORY }
@@ -46,6 +50,13 @@ func (n *inode) getLinkCount() uint32 {
 // getVersion returns the current version without its chunks.
 func (n *inode) getVersion() *pb.Version {
 	return &pb.Version{Id: n.VersionId, Number: n.VersionNumber, Size: n.Size, Origin: n.Origin, CommitTime: n.CommitTime, Rewrite: n.Rewrite}
+}
+
+// getAuthoredVersion is getVersion with the author, which lookups do not need.
+func (n *inode) getAuthoredVersion() *pb.Version {
+	version := n.getVersion()
+	version.Author = n.Author
+	return version
 }
 
 // shiftTimes converts between absolute times and differences from ChangeTime. Overflow wraps, losslessly.
@@ -116,6 +127,7 @@ func (v *View) loadInode(id uint64) *inode {
 // modifyInode returns an inode whose changes flushInodes will store.
 func (t *transaction) modifyInode(id uint64) *inode {
 	node := t.loadInode(id)
+	t.beginUsageChange(node)
 	if !node.isDirty {
 		node.isDirty = true
 		t.dirtyInodes = append(t.dirtyInodes, node)
@@ -145,6 +157,7 @@ func (t *transaction) removeInode(node *inode) {
 }
 
 func (t *transaction) flushInodes() {
+	t.finishUsageChanges()
 	for _, node := range t.dirtyInodes {
 		node.isDirty = false
 		if node.isUnprotected() != node.isIndexedUnprotected {
@@ -154,6 +167,7 @@ func (t *transaction) flushInodes() {
 		if node.isExpired {
 			continue
 		}
+		node.encodeContentUsage()
 		node.shiftTimes(-node.ChangeTime)
 		value := t.encodeMessage(node.StoredInode)
 		node.shiftTimes(node.ChangeTime)

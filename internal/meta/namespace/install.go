@@ -103,6 +103,7 @@ func (t *transaction) installState(command *pb.InstallCommand) error {
 	}
 	t.writeLocalState()
 	t.flushLeases()
+	t.flushUsage()
 	t.result.ControlChanged, t.result.StateReplaced = true, true
 	if t.err == nil {
 		t.recordError(t.machine.loadState(t.reader))

@@ -59,6 +59,8 @@ const (
 	tableExpiredPath    table = 0x4c // inode -> its last path, while tableInline has bytes of it
 	tableHeight         table = 0x4d // directory -> an upper bound on the levels of directories below it
 	tableHistoryStart   table = 0x4f // -> time
+	tableUsage          table = 0x50 // directory -> the totals below it
+	tableUsageCursor    table = 0x51 // -> the highest inode ID that the totals count
 	endSharedTables     table = 0x80
 )
 

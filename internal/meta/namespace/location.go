@@ -127,11 +127,13 @@ func (p *versionPlan) dropAbandonedCopies() {
 // updateChunk applies update to the chunk in each extent that names it, and returns those extents.
 func (t *transaction) updateChunk(node *inode, chunkID []byte, update func(*pb.Chunk)) []extent {
 	extents := t.listChunkExtents(node, chunkID)
+	node.countChunkExtents(extents, -1)
 	for _, updated := range extents {
 		node.countExtent(updated, -1)
 		update(updated.Chunk)
 		t.writeExtent(node, updated)
 	}
+	node.countChunkExtents(extents, 1)
 	return extents
 }
 

@@ -88,6 +88,7 @@ func (m *Machine) loadState(reader pebbleio.Reader) error {
 
 func (m *Machine) clearCaches(reader pebbleio.Reader) {
 	m.view = View{reader: reader, cache: newInodeCache(), writtenLeases: map[uint64]*pb.StoredLease{}, dirtyLeases: map[uint64]struct{}{}}
+	m.view.usage = &usageCache{trees: map[uint64]*cachedTree{}}
 	m.headHashes = map[core.SiteID][]byte{}
 }
 
@@ -125,6 +126,7 @@ func (m *Machine) ApplyPrepared(buffer *pebbleio.WriteBuffer, index uint64, comm
 func (m *Machine) FinishBatch(buffer *pebbleio.WriteBuffer) error {
 	t := m.startTransaction(buffer, 0)
 	t.flushLeases()
+	t.flushUsage()
 	return t.err
 }
 

@@ -21,6 +21,8 @@ type planner struct {
 	lease *pb.StoredLease
 	// caller is Mutation.caller. See getCaller.
 	caller *pb.Credentials
+	// isPurge makes every retention end at once.
+	isPurge bool
 
 	required []Object
 	// blockingPrefix selects the reservations that have refused the mutation.
@@ -134,6 +136,10 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 		p.planExpireVersions(operation.ExpireVersions)
 	case *pb.Mutation_CreateSnapshot, *pb.Mutation_FinishSnapshot, *pb.Mutation_DeleteSnapshot, *pb.Mutation_ReviewPreserved:
 		return p.planSnapshotMutation(mutation)
+	case *pb.Mutation_PurgeVersions:
+		return p.planPurgeVersions(mutation)
+	case *pb.Mutation_BackfillUsage:
+		return p.planBackfillUsage()
 	case *pb.Mutation_AcknowledgeDeletions:
 		p.localChange = func(t *transaction) { t.acknowledgeDeletions(operation.AcknowledgeDeletions) }
 	case *pb.Mutation_SetLocalValue:
@@ -177,6 +183,8 @@ func (p *planner) planOperation(mutation *pb.Mutation) error {
 		return p.planStaging(mutation)
 	case *pb.Mutation_RevertEntry:
 		return p.planRevertEntry(operation.RevertEntry)
+	case *pb.Mutation_SetQuota:
+		return p.planSetQuota(operation.SetQuota)
 	case *pb.Mutation_ApplyPolicy:
 		return p.planApplyPolicy(operation.ApplyPolicy)
 	}

@@ -54,7 +54,7 @@ func encodeRecord(record *pb.Record, applyTime int64) (value []byte, err error) 
 	} else if value, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend(value, &pb.Record{
 		Format: record.Format, Site: record.Site, Position: record.Position, Dependencies: record.Dependencies, Time: record.Time,
 		PreviousHash: record.PreviousHash, Effects: record.Effects, Events: record.Events, Origin: record.Origin,
-		DeferredCopyCount: record.DeferredCopyCount,
+		DeferredCopyCount: record.DeferredCopyCount, Author: record.Author,
 	}); err != nil {
 		return nil, err
 	}

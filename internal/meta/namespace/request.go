@@ -22,7 +22,7 @@ const maxBlindDeletionCount = 1024
 func (p *planner) planRequest(mutation *pb.Mutation) error {
 	id := mutation.GetRequestId()
 	if id.GetLease() == 0 {
-		return p.planOperation(mutation)
+		return p.planClientChange(mutation)
 	}
 	stored := p.findLease(id.Lease)
 	if !isActiveLease(stored) {
@@ -45,7 +45,7 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 		return nil
 	}
 	p.lease = stored
-	err := p.planOperation(mutation)
+	err := p.planClientChange(mutation)
 	if mutation.GetSetLock().GetTest() || (err != nil && !p.isFinalRefusal(err)) {
 		return err
 	}
@@ -55,6 +55,21 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 	effect := &pb.RequestEffect{Id: id, Outcome: p.outcome}
 	p.planSaveOutcome(mutation.GetCommitFile(), effect)
 	p.addEffect(&pb.Effect{Change: &pb.Effect_CompleteRequest{CompleteRequest: effect}})
+	return nil
+}
+
+// planClientChange is planOperation with what applies to every record of a client: the quotas and the author.
+func (p *planner) planClientChange(mutation *pb.Mutation) error {
+	if err := p.planOperation(mutation); err != nil {
+		return err
+	}
+	if err := p.checkQuotas(); err != nil {
+		p.backlog = nil
+		return err
+	}
+	if author := mutation.GetAuthor(); author != nil && len(p.record.Events) > 0 && p.hasClusterVersion(core.ClusterVersion5) {
+		p.record.Author = &pb.Author{Uid: author.Uid, Machine: author.Machine[:min(len(author.Machine), core.MaxMachineNameLength)]}
+	}
 	return nil
 }
 

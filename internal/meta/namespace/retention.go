@@ -55,7 +55,7 @@ func (v *View) ListVersions(id core.InodeID, withChunks bool) ([]*pb.Version, er
 		versions := collectPage(v.scanAfter(tableVersion.makeKey(node.id), after), core.MaxListCount, func(_, value []byte) *pb.Version {
 			return decodeMessage[pb.StoredVersion](v, value).Version
 		})
-		versions = append(slices.DeleteFunc(versions, (*pb.Version).GetIntermediate), node.getVersion())
+		versions = append(slices.DeleteFunc(versions, (*pb.Version).GetIntermediate), node.getAuthoredVersion())
 		slices.Reverse(versions)
 		if withChunks && v.err == nil {
 			return v.attachChunks(node, versions)

@@ -65,7 +65,7 @@ func (v *View) GetSiteStateRevision() (uint64, error) {
 func (v *View) GetSiteState() (*pb.SiteState, error) {
 	state := &pb.SiteState{
 		Revision: v.getSiteStateRevision(), Policy: v.readPolicy().Document, Sites: v.listSites(), NodeStates: map[string]pb.NodeState{},
-		ClusterVersion: v.loadSettings().Format, Offline: v.isOffline(),
+		ClusterVersion: v.loadSettings().Format, Offline: v.isOffline(), HasQuotas: v.loadSettings().HasQuotas,
 	}
 	for _, site := range v.loadSettings().Sites {
 		maps.Copy(state.NodeStates, site.NodeStates)
@@ -204,6 +204,9 @@ func (t *transaction) bootstrapSite(command *pb.BootstrapCommand) error {
 	mode := uint32(version2RootMode)
 	if t.hasClusterVersion(core.ClusterVersion3) {
 		mode, t.loadSettings().InitialFormat = rootMode, command.GetClusterVersion()
+	}
+	if t.hasClusterVersion(core.ClusterVersion5) {
+		t.setUsageCursor(completeUsageCursor)
 	}
 	for _, site := range sites {
 		t.addSite(&pb.AddSite{Site: site.Id, Name: site.Name})

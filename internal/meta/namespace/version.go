@@ -202,21 +202,25 @@ func (n *inode) canDisposeOf(extents []extent) bool {
 	})
 }
 
-func (t *transaction) addVersion(node *inode, effect *pb.VersionEffect) {
-	var removed []extent
+func (v *View) loadRemovedExtents(node *inode, effect *pb.VersionEffect) (removed []extent) {
 	for _, offset := range effect.GetRemovedOffsets() {
-		removed = append(removed, t.loadExtent(node, currentVersion, offset))
+		removed = append(removed, v.loadExtent(node, currentVersion, offset))
 	}
-	removeExtent := t.expireExtent
+	return removed
+}
+
+func (t *transaction) addVersion(node *inode, effect *pb.VersionEffect) {
+	removed, removeExtent := t.loadRemovedExtents(node, effect), t.expireExtent
 	if node.VersionNumber > 0 && effect.GetMergedTail() == nil && !node.canDisposeOf(removed) {
 		removeExtent = t.supersedeExtent
-		superseded := node.getVersion()
+		superseded := node.getAuthoredVersion()
 		superseded.Intermediate = node.FirstDisposableVersion != 0 // It is then stored only to expire its extents.
 		stored := &pb.StoredVersion{Version: superseded, SupersedeTime: t.record.Time, ExpiryTime: effect.GetExpiryTime()}
 		if t.record.Format >= core.ClusterVersion4 && node.ModifyTime != node.CommitTime {
 			stored.ModifyTime = new(node.ModifyTime)
 		}
 		t.writeRetainedVersion(node, stored)
+		node.countVersion(stored, 1)
 	}
 	for _, e := range removed {
 		removeExtent(node, e)
@@ -225,6 +229,9 @@ func (t *transaction) addVersion(node *inode, effect *pb.VersionEffect) {
 	version := effect.GetVersion()
 	node.VersionId, node.VersionNumber, node.Size, node.Origin = version.GetId(), version.GetNumber(), version.GetSize(), version.GetOrigin()
 	node.CommitTime, node.ModifyTime, node.Rewrite = t.record.Time, t.record.Time, version.GetRewrite()
+	if !node.Rewrite {
+		node.Author = t.record.Author
+	}
 	node.advanceChangeTime(t.record.Time)
 	for _, chunk := range version.GetChunks() {
 		t.addExtent(node, chunk)

@@ -31,9 +31,11 @@ type View struct {
 	local       *pb.StoredLocalState
 	policy      *policy.Policy
 	saveHorizon *int64
+	usageCursor *uint64
 
-	// cache and the leases are nil except in the Machine's own View.
+	// cache, usage and the leases are nil except in the Machine's own View.
 	cache         *inodeCache
+	usage         *usageCache
 	writtenLeases map[uint64]*pb.StoredLease
 	dirtyLeases   map[uint64]struct{} // Those of writtenLeases whose stored counters are out of date.
 	// recentDirectories is the direct-mapped cache of the other Views.

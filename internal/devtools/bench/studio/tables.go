@@ -113,7 +113,9 @@ func ingestIntoLastLevel(ctx context.Context, database *pebble.DB, paths []strin
 	}
 	existing := map[string][]byte{}
 	for valid := iterator.First(); valid; valid = iterator.Next() {
-		existing[string(iterator.Key())] = slices.Clone(iterator.Value())
+		if !namespace.IsUsageKey(iterator.Key()) {
+			existing[string(iterator.Key())] = slices.Clone(iterator.Value())
+		}
 	}
 	if err := iterator.Close(); err != nil {
 		return err
