@@ -22,15 +22,19 @@ func newCpCommand() *cobra.Command {
 		Short: "Copy a file or tree inside a mount, without moving its bytes",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			umask := syscall.Umask(0o077) // Reading it requires setting it.
-			syscall.Umask(umask)
 			return runTreeJob(command, "Copied", func(onProgress func(*pb.JobProgress)) error {
-				return mountcontrol.CopyTree(command.Context(), arguments[0], arguments[1], uint32(umask), onProgress)
+				return mountcontrol.CopyTree(command.Context(), arguments[0], arguments[1], readUmask(), onProgress)
 			})
 		},
 	}
 	console.AddJSONFlag(command)
 	return command
+}
+
+func readUmask() uint32 {
+	umask := syscall.Umask(0o077) // Reading it requires setting it.
+	syscall.Umask(umask)
+	return uint32(umask)
 }
 
 type treeJobReport struct {

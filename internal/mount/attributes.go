@@ -31,14 +31,7 @@ func (n *node) getAttributes() *pb.Inode {
 // fillAttributesLocked sets out, and returns how long the kernel may cache it.
 func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duration {
 	inode := n.getAttributes()
-	*out = fuse.Attr{
-		Ino:   uint64(n.inode),
-		Size:  uint64(len(inode.GetSymlinkTarget())),
-		Mode:  permission.ModeByFileType[inode.GetType()] | inode.GetMode(),
-		Nlink: inode.GetLinkCount(),
-		Owner: fuse.Owner{Uid: inode.GetUid(), Gid: inode.GetGid()},
-	}
-	out.SetTimes(new(time.Unix(0, inode.GetAccessTime())), new(time.Unix(0, inode.GetModifyTime())), new(time.Unix(0, inode.GetChangeTime())))
+	*out = permission.ConvertAttributes(n.inode, inode)
 	if n.getIntentDirectory().FillPinnedPermissionsLocked(out) {
 		return 0
 	}
@@ -225,22 +218,7 @@ func (fs *fileSystem) newAttributeChange(inode *pb.Inode, input *fuse.SetAttrIn)
 	if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 		change = fs.newPrivilegeRemoval(input.Caller, inode)
 	}
-	if uid, ok := input.GetUID(); ok {
-		change.Uid = &uid
-	}
-	if gid, ok := input.GetGID(); ok {
-		change.Gid = &gid
-	}
-	if input.Valid&fuse.FATTR_ATIME != 0 {
-		change.AccessTime = new(convertToNanoseconds(input.Atime, input.Atimensec))
-	}
-	if input.Valid&fuse.FATTR_MTIME != 0 {
-		change.ModifyTime = new(convertToNanoseconds(input.Mtime, input.Mtimensec))
-	}
-	if mode, ok := input.GetMode(); ok {
-		return change, permission.AddModeChange(change, inode, mode)
-	}
-	return change, nil
+	return change, permission.AddRequestedChange(change, inode, input)
 }
 
 func convertToNanoseconds(seconds uint64, nanoseconds uint32) int64 {

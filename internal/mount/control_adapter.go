@@ -17,6 +17,7 @@ import (
 func (fs *fileSystem) newControlServer() *control.Server {
 	return control.NewServer(fs.ctx, control.Options{
 		Endpoint: fs.endpoint, Client: fs.client, Device: fs.device, Mount: controlMount{fs}, Tasks: controlTasks{fs.tasks}, RunCommand: fs.runCommand,
+		StartStage: fs.startStage,
 	})
 }
 

@@ -67,7 +67,7 @@ func (fs *fileSystem) seekDirectory(thread uint32, handle *directoryHandle, offs
 	if offset == 0 || handle.listing.countEntries() == 0 {
 		handle.loader.stopLoading()
 		handle.listing, handle.loader, handle.hasMore = listing{}, pageLoader{}, true
-		prefix = fs.listDotEntries(handle.node)
+		prefix = append(fs.listDotEntries(handle.node), fs.stages.ListRoots(handle.node.inode)...)
 	}
 	for handle.hasMore && offset >= handle.listing.countEntries() {
 		next := fs.takeNextPage(ctx, handle.node.inode, &handle.loader)
@@ -75,7 +75,7 @@ func (fs *fileSystem) seekDirectory(thread uint32, handle *directoryHandle, offs
 			return next.err
 		}
 		fs.entries.StartScan(handle.node.inode)
-		handle.listing.addEntries(slices.Concat(prefix, next.entries))
+		handle.listing.addEntries(slices.Concat(prefix, fs.omitStagedNames(handle.node.inode, next.entries)))
 		handle.hasMore, prefix = next.hasMore, nil
 	}
 	return nil

@@ -23,6 +23,7 @@ var featuresByName = map[string]kernelFeatures{
 	"max_pages":            fuse.CAP_MAX_PAGES,
 	"explicit_inval_data":  fuse.CAP_EXPLICIT_INVAL_DATA,
 	"handle_killpriv_v2":   fuse.CAP_HANDLE_KILLPRIV_V2,
+	"passthrough":          fuse.CAP_PASSTHROUGH,
 	"setxattr_ext":         fuse.CAP_SETXATTR_EXT,
 	"direct_io_allow_mmap": fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 }

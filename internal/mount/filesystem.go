@@ -8,7 +8,7 @@
 // walk ends in a LOOKUP, which passes the read barrier or holds a delegation, and
 // selects the node.
 //
-// This package has the node table, the handles and the request handlers. Five jobs have packages of their own, which
+// This package has the node table, the handles and the request handlers. These jobs have packages of their own, which
 // do not import each other, and reach this one through the interfaces that a file JOB_adapter.go implements:
 //
 //   - control serves the commands that arrive by ioctl.
@@ -16,6 +16,7 @@
 //   - intent waits for the WAN without the kernel's directory lock.
 //   - lastclose decides whether a close saves.
 //   - pagecache keeps the kernel's pages and size of a file correct.
+//   - stage serves the private trees of `shotfs stage`, whose requests this package never sees.
 //
 // intent and lastclose share fileSystem.mutex. A control session's mutex comes before it, and the other mutexes
 // of those packages are never held while it is taken.
@@ -37,6 +38,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mount/selfaccess"
+	"github.com/tallowmere/shotfs/internal/mount/stage"
 	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
@@ -65,6 +67,7 @@ type fileSystem struct {
 	control   *control.Server
 	inspector *lastclose.Inspector
 	intents   *intent.Table
+	stages    *stage.Table
 	tasks     *task.Table
 	denials   *task.DenialDetector
 

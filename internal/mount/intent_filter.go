@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount/intent"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -116,5 +117,5 @@ func (fs intentFilter) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, n
 	if inode == nil {
 		return fs.fileSystem.GetXAttr(cancel, header, name, destination)
 	}
-	return replyWithXattr(inode, name, destination)
+	return permission.ReplyWithXattr(inode, name, destination)
 }

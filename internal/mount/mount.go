@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/pagecache"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mount/selfaccess"
+	"github.com/tallowmere/shotfs/internal/mount/stage"
 	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
@@ -82,6 +83,9 @@ func Run(ctx context.Context, options Options) error {
 	if err := fs.addRoot(ctx); err != nil {
 		return err
 	}
+	if fs.stages, err = stage.NewTable(fs.client, stageMount{fs}, options.CacheDirectory); err != nil {
+		return err
+	}
 	return fs.serveRequests(ctx, options.MountPoint)
 }
 
@@ -115,9 +119,9 @@ func (fs *fileSystem) newMountOptions() *fuse.MountOptions {
 		EnableLocks:              true,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
-		DisableReadDirPlus:       true, // It would return entries that expire at once.
-		DisableSplice:            true, // Replies come from memory.
-		DisabledCapabilities:     fuse.CAP_PASSTHROUGH | uint64(fs.disabledFeatures),
+		DisableReadDirPlus:       true,                        // It would return entries that expire at once.
+		DisableSplice:            true,                        // Replies come from memory.
+		DisabledCapabilities:     uint64(fs.disabledFeatures), // Only staged trees use passthrough.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
 			fuse.CAP_DONT_MASK | fuse.CAP_SETXATTR_EXT | fuse.CAP_IOCTL_DIR | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelInfo),
@@ -132,7 +136,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		return err
 	}
 	fs.mountPoint = target.path
-	server, err := target.newServer(fs.newRequestHandler(), *options)
+	server, err := target.newServer(fs.stages.NewRouter(fs.newRequestHandler()), *options)
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", fs.mountPoint, cmp.Or(mountpoint.CheckAvailable(), err))
 	}

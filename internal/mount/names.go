@@ -44,13 +44,12 @@ func (fs *fileSystem) createInode(header *fuse.InHeader, name string, mode, umas
 		}
 		ctx, cancel := fs.withCaller(request.thread)
 		defer cancel()
-		for fileType, typeMode := range permission.ModeByFileType {
-			if typeMode == mode&syscall.S_IFMT {
-				entry, err := fs.client.CreateInode(ctx, request.getLink(), fileType, attributes, symlinkTarget)
-				return fs.newEntryResult(request, "create", entry, err)
-			}
+		fileType := permission.FindFileType(mode)
+		if fileType == pb.FileType_FILE_TYPE_UNSPECIFIED {
+			return intent.Result{}, fuse.EPERM // A device node.
 		}
-		return intent.Result{}, fuse.EPERM // A device node.
+		entry, err := fs.client.CreateInode(ctx, request.getLink(), fileType, attributes, symlinkTarget)
+		return fs.newEntryResult(request, "create", entry, err)
 	}
 	return fs.intents.ChangeName(intent.Change{
 		Operation: proc.NameCreate, Caller: header.Caller, Names: request.listNames(), CommitsUnlocked: fs.isRemote(request.parent),

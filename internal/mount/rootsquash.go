@@ -129,14 +129,15 @@ func (s rootSquasher) Symlink(cancel <-chan struct{}, header *fuse.InHeader, tar
 	return s.runIfAllowed(header, unix.W_OK|unix.X_OK, func() fuse.Status { return s.intentFilter.Symlink(cancel, header, target, name, out) })
 }
 
-// Link follows fs.protected_hardlinks.
+// mayLink follows fs.protected_hardlinks.
+func (s rootSquasher) mayLink(sourceID uint64) bool {
+	source := s.getInode(sourceID)
+	return nobody.IsOwner(source) || nobody.CanLink(source) && s.hasAccess(sourceID, unix.F_OK)
+}
+
 func (s rootSquasher) Link(cancel <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	if squashCaller(&input.InHeader) {
-		source := s.getInode(input.Oldnodeid)
-		mayLink := nobody.IsOwner(source) || nobody.CanLink(source) && s.hasAccess(input.Oldnodeid, unix.F_OK)
-		if !mayLink || !s.hasAccess(input.NodeId, unix.W_OK|unix.X_OK) {
-			return fuse.EACCES
-		}
+	if squashCaller(&input.InHeader) && (!s.mayLink(input.Oldnodeid) || !s.hasAccess(input.NodeId, unix.W_OK|unix.X_OK)) {
+		return fuse.EACCES
 	}
 	return s.intentFilter.Link(cancel, input, name, out)
 }

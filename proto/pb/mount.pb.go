@@ -55,7 +55,7 @@ const (
 	MountOperation_MOUNT_OPERATION_FLUSH_TREE             MountOperation = 27 // Wait for a second site if the tree at name needs one, and an fsync of the directory would not.
 	// Create the directory name, private to the mount, until it is committed or the descriptor is closed.
 	MountOperation_MOUNT_OPERATION_START_STAGE  MountOperation = 110
-	MountOperation_MOUNT_OPERATION_COMMIT_STAGE MountOperation = 111 // Start the commit or poll it, as POLL_JOB does.
+	MountOperation_MOUNT_OPERATION_COMMIT_STAGE MountOperation = 111 // Start the tree job that commits it.
 	MountOperation_MOUNT_OPERATION_ABORT_STAGE  MountOperation = 112
 )
 

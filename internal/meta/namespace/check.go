@@ -78,6 +78,8 @@ func (v *View) checkPair(key, value []byte) error {
 	case tableDeletedEntry:
 		node := v.findInode(getTrailingNumber(key))
 		return checkInvariant(node != nil && !node.isLinked() && bytes.Equal(key, makeDeletedEntryKey(node)), "a deleted entry names a deleted inode")
+	case tableStagedTree:
+		return v.checkStagedTree(v.findInode(getKeyNumber(key, 1)))
 	case tableDeparture:
 		node := v.findInode(getKeyNumber(key, 0))
 		return checkInvariant(node.isLinked() && node.DepartureCount > 0, "a departure is counted by a linked directory")
@@ -110,6 +112,9 @@ func (v *View) isExpiryScheduled(node *inode, versionNumber uint64) bool {
 }
 
 func (v *View) checkNames(node *inode) error {
+	if node.isStaged() {
+		return v.checkStagedTree(node)
+	}
 	links := v.listLinks(node, core.MaxLinkCount+1)
 	if !node.isLinked() {
 		return checkInvariant(len(links) == 0 && v.hasKey(makeDeletedEntryKey(node)) != node.isExpiredButPreserved() && v.isExpiryScheduled(node, node.VersionNumber),

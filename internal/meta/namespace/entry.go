@@ -271,7 +271,8 @@ func (p *planner) planRemoval(target entry, expectDirectory bool) error {
 }
 
 func (v *View) isEmpty(directory *inode) bool {
-	return !v.hasPrefix(tableEntry.makeKey(directory.id)) && !v.hasPrefix(tableReservation.makeKey(directory.id))
+	return !v.hasPrefix(tableEntry.makeKey(directory.id)) && !v.hasPrefix(tableReservation.makeKey(directory.id)) &&
+		!v.hasPrefix(tableStagedTree.makeKey(directory.id))
 }
 
 func (t *transaction) modifyParent(link *pb.Link, isForeign bool) *inode {
@@ -288,7 +289,7 @@ func (t *transaction) addLink(node *inode, link *pb.Link, hasForeignParent bool)
 	if parent := t.modifyParent(link, hasForeignParent); node.isDirectory() {
 		parent.SubdirectoryCount++
 	}
-	node.Parent, node.Name = link.GetParent(), link.GetName()
+	node.Parent, node.Name, node.StagingLease = link.GetParent(), link.GetName(), nil
 	if node.isDirectory() {
 		t.raiseHeights(node)
 	}

@@ -72,6 +72,8 @@ type Options struct {
 	Device   uint64 // The st_dev of the mount.
 	Mount    Mount
 	Tasks    Tasks
+	// StartStage makes link a directory that is private to the mount, if caller may create it.
+	StartStage func(ctx context.Context, caller fuse.Caller, link fsclient.Link, umask uint32) (StagedTree, error)
 	// RunCommand returns the exit code of a command.
 	RunCommand func(context.Context, *Command) int
 }

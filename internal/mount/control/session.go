@@ -26,6 +26,7 @@ type Session struct {
 	response  []byte    // The part that the caller has yet to read.
 	task      Task
 	job       *treeJob
+	stage     *stageRun
 	command   *runningCommand
 }
 
@@ -39,6 +40,7 @@ func (s *Session) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.job.stop()
+	go s.endStage(s.takeStage())
 	s.command.stop()
 	if s.task != nil {
 		s.task.Stop()
@@ -139,6 +141,13 @@ func (s *Session) executeRequest(ctx context.Context, caller fuse.Caller, reques
 		return nil
 	case pb.MountOperation_MOUNT_OPERATION_START_COPY, pb.MountOperation_MOUNT_OPERATION_START_REMOVAL:
 		return s.startTreeJob(caller, request)
+	case pb.MountOperation_MOUNT_OPERATION_START_STAGE:
+		return s.startStage(ctx, caller, request)
+	case pb.MountOperation_MOUNT_OPERATION_COMMIT_STAGE:
+		return s.commitStage(caller)
+	case pb.MountOperation_MOUNT_OPERATION_ABORT_STAGE:
+		s.endStage(s.takeStage())
+		return nil
 	case pb.MountOperation_MOUNT_OPERATION_POLL_JOB:
 		return s.job.pollProgress(ctx, response)
 	default:

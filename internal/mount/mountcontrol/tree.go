@@ -124,9 +124,14 @@ func runJob(ctx context.Context, directoryPath string, request *pb.MountRequest,
 		return err
 	}
 	defer directory.Close()
-	response, err := directory.Call(ctx, request)
+	return directory.runJob(ctx, request, onProgress)
+}
+
+// runJob sends request, and polls the job that it starts.
+func (d *Directory) runJob(ctx context.Context, request *pb.MountRequest, onProgress func(*pb.JobProgress)) error {
+	response, err := d.Call(ctx, request)
 	for err == nil && !response.GetJobProgress().GetFinished() {
-		response, err = directory.Call(ctx, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_POLL_JOB})
+		response, err = d.Call(ctx, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_POLL_JOB})
 		if response.GetJobProgress() != nil {
 			onProgress(response.GetJobProgress())
 		}

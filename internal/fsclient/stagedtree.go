@@ -1,0 +1,138 @@
+package fsclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/failpoint"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// StagedTree is a new directory that no lookup reaches until Publish. It belongs to one lease,
+// after whose end the meta nodes remove it. It is safe for concurrent use.
+type StagedTree struct {
+	Link Link
+	Path string
+	Root core.InodeID
+
+	client *Client
+	lease  *metaclient.Lease
+}
+
+// StartTree fails with core.KindExists if link exists at its owner. That also checks the credentials of ctx.
+// The caller must call Publish or Abandon.
+func (c *Client) StartTree(ctx context.Context, link Link, attributes *pb.AttributeChange) (t *StagedTree, err error) {
+	t = &StagedTree{client: c, Link: link}
+	if t.Path, err = c.GetPath(ctx, link); err != nil {
+		return nil, err
+	}
+	if err := core.RequireClusterVersion("staging a tree", c.meta.GetClusterVersion(), core.ClusterVersion5); err != nil {
+		return nil, err
+	}
+	if err := c.CheckNewPath(t.Path); err != nil {
+		return nil, err
+	}
+	if len(c.drafts.findUnnamed(link)) > 0 {
+		return nil, newExistsError(link)
+	}
+	if t.lease, err = c.getLease(ctx); err != nil {
+		return nil, err
+	}
+	if t.Root, err = t.AllocateInode(); err != nil {
+		return nil, err
+	}
+	start := &pb.CreateInode{Link: link.encode(), Inode: uint64(t.Root), Type: pb.FileType_FILE_TYPE_DIRECTORY, Attributes: attributes}
+	if err := t.submitMutation(ctx, &pb.Mutation{Caller: getCredentials(ctx), Operation: &pb.Mutation_StartTree{StartTree: start}}); err != nil {
+		if !isRefusal(err) {
+			go t.Abandon()
+		}
+		return nil, err
+	}
+	return t, nil
+}
+
+// CheckNewPath fails if a residency rule, as of the last barrier, excludes path from this site. It does no I/O.
+func (c *Client) CheckNewPath(path string) error {
+	objective, _ := c.evaluatePolicy([]string{path}, 0) // An upload reports a policy that cannot be parsed.
+	return c.checkResidency(objective.Allowed, path)
+}
+
+// CrossesResidency reports whether the policy, as of the last barrier, refuses a rename or link. It does no I/O.
+func (c *Client) CrossesResidency(sourcePath, destinationPath string, isDirectory bool) bool {
+	rules, _ := c.getPolicy()
+	return rules.CrossesResidency(sourcePath, destinationPath, isDirectory)
+}
+
+// HasLostLease reports whether the tree is known to be unpublishable.
+func (t *StagedTree) HasLostLease() bool { return t.lease.HasEnded() }
+
+// AllocateInode returns an ID for CreateEntries.
+func (t *StagedTree) AllocateInode() (core.InodeID, error) { return t.lease.AllocateInode() }
+
+// submitMutation never changes to another lease, under which the tree's chunks would not be protected.
+func (t *StagedTree) submitMutation(ctx context.Context, mutation *pb.Mutation) error {
+	ctx, cancel := context.WithTimeout(ctx, t.client.meta.GetTimeout())
+	defer cancel()
+	_, err := t.lease.Mutate(ctx, mutation)
+	return err
+}
+
+// CreateEntries changes the tree. The change becomes durable with Publish.
+func (t *StagedTree) CreateEntries(ctx context.Context, request *pb.CreateEntries) error {
+	return t.submitMutation(ctx, &pb.Mutation{Operation: &pb.Mutation_CreateEntries{CreateEntries: request}})
+}
+
+// CreateLink is Client.CreateLink that restores a file which has lost all its names since it was opened.
+func (t *StagedTree) CreateLink(ctx context.Context, id core.InodeID, link Link) error {
+	_, err := t.client.CreateLink(ctx, id, link)
+	if !core.IsNotFound(err) {
+		return err
+	}
+	restore := &pb.RestoreEntry{Link: link.encode(), Inode: uint64(id)}
+	return t.submitMutation(ctx, &pb.Mutation{Operation: &pb.Mutation_RestoreEntry{RestoreEntry: restore}})
+}
+
+func (t *StagedTree) encode() *pb.StagedTree {
+	return &pb.StagedTree{Link: t.Link.encode(), Inode: uint64(t.Root)}
+}
+
+// ErrOutcomeUnknown accompanies an error of Publish that may have followed its effect.
+var ErrOutcomeUnknown = errors.New("the whole tree may still appear")
+
+// Publish makes the tree visible, and returns once it is durable. It fails with core.KindConflict if the lease has ended.
+func (t *StagedTree) Publish(ctx context.Context) error {
+	rules, err := t.client.getPolicy()
+	if err != nil {
+		return err
+	}
+	failpoint.Reach("before-publish-tree")
+	_, err = t.client.createName(ctx, t.Link, &pb.Mutation{
+		Durable: !rules.HasSiteDurabilityWithin(t.Path), Caller: getCredentials(ctx),
+		Operation: &pb.Mutation_PublishTree{PublishTree: &pb.PublishTree{Tree: t.encode(), Path: []byte(t.Path)}},
+	})
+	if err != nil && (!isRefusal(err) || errors.Is(err, metaclient.ErrResent)) {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return err
+}
+
+// Abandon has the meta nodes remove the tree, unless it is published. After a failure it tries again in the background.
+func (t *StagedTree) Abandon() {
+	if t.HasLostLease() || t.client.lifetime.Err() != nil {
+		return
+	}
+	err := t.submitMutation(t.client.lifetime, &pb.Mutation{Operation: &pb.Mutation_AbandonTree{AbandonTree: t.encode()}})
+	if err == nil || isRefusal(err) {
+		return
+	}
+	slog.Debug("cannot abandon a staged tree yet", "path", t.Path, "error", err)
+	go func() {
+		if core.Sleep(t.client.lifetime, core.LeaseRenewInterval) == nil {
+			t.Abandon()
+		}
+	}()
+}
