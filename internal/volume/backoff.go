@@ -44,6 +44,12 @@ func (b *presyncBackoff) getRateLocked() float64 {
 	return b.rate * math.Exp2(time.Since(b.reductionTime).Seconds()/recoveryDuration.Seconds())
 }
 
+func (b *presyncBackoff) isActive() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.getRateLocked() < maxBackoffRate
+}
+
 // beginSave times the write of a save until the caller calls end.
 func (b *presyncBackoff) beginSave(byteCount int64) (end func()) {
 	queueDuration := time.Duration(b.pendingSaveBytes.Add(byteCount)) * time.Second / minDiskRate

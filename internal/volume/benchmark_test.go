@@ -21,7 +21,7 @@ import (
 func startWANCluster(b *testing.B) *testCluster {
 	b.Helper()
 	return startCluster(b, clusterOptions{siteCount: 3, volumeCount: 3, withBucket: true, edit: func(cluster *config.Cluster) {
-		names := append(slices.Clone(siteNames), config.BucketName)
+		names := append(slices.Clone(siteNames[:3]), config.BucketName)
 		for index, first := range names {
 			for _, second := range names[index+1:] {
 				cluster.Links = append(cluster.Links, config.Link{Between: []string{first, second}, RoundTrip: config.Duration(250 * time.Millisecond)})

@@ -38,6 +38,7 @@ const (
 	lon core.Location = iota + 1
 	mtl
 	van
+	sel
 
 	testLease = core.LeaseID(lon)<<core.SiteShift | 7
 	frameSize = 100_000
@@ -46,7 +47,7 @@ const (
 	bucketVariable = "SHOTFS_TEST_BUCKET"
 )
 
-var siteNames = []string{"lon", "mtl", "van"}
+var siteNames = []string{"lon", "mtl", "van", "sel"}
 
 type bucketProcess struct {
 	Cluster       *config.Cluster

@@ -103,6 +103,9 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 		return err
 	}
 	defer content.Buffer.Release()
+	if header.GetScope() == scopeSite {
+		s.startPush(content, header.GetPush())
+	}
 	if err := storeCopy(ctx, content); err != nil {
 		return err
 	}
@@ -163,6 +166,11 @@ func (s *server) storeOnVolume(ctx context.Context, peer *peers.Peer, content ch
 
 // sendCopy uploads content over r, paced piece by piece, and returns once it is durable there.
 func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, class pb.TrafficClass) error {
+	return n.sendCopyForPush(ctx, r, content, class, nil)
+}
+
+// sendCopyForPush is sendCopy whose receiver, unless it is the bucket, executes order.
+func (n *network) sendCopyForPush(ctx context.Context, r route, content chunkCopy, class pb.TrafficClass, order *pb.PushOrder) error {
 	if !content.Buffer.Retain() {
 		return errAbandoned
 	}
@@ -190,7 +198,7 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 	if err != nil {
 		return err
 	}
-	header := &pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope}
+	header := &pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope, Push: order}
 	if content.Fragment.IsCoded() {
 		header.Fragment, header.FragmentTable = content.Fragment.Pack(), content.Table
 	}
@@ -242,6 +250,7 @@ func (s *server) replicateChunk(ctx context.Context, source chunkRange, target c
 	if err != nil {
 		return err
 	}
+	defer content.Buffer.Release()
 	if target != s.location {
 		return s.network.sendCopyUnlessDown(ctx, route{location: target}, content, source.class)
 	}
@@ -258,18 +267,20 @@ func (n *network) sendCopyUnlessDown(ctx context.Context, r route, content chunk
 	return n.callUnlessDown(ctx, r, func(ctx context.Context) error { return n.sendCopy(ctx, r, content, class) })
 }
 
-// readCopy loads a whole chunk from wherever it is.
+// readCopy loads a whole chunk from wherever it is. The caller may release its Buffer.
 func (s *server) readCopy(ctx context.Context, source chunkRange, stamp store.Stamp) (chunkCopy, error) {
-	data := source.chunk.GetInlineData()
-	if len(data) == 0 {
-		data = make([]byte, 0, source.length)
-		err := s.readRange(ctx, source, func(blocks core.Blocks) error {
-			data = append(data, blocks.Data...)
-			return nil
-		})
-		if err != nil {
-			return chunkCopy{}, err
-		}
+	if data := source.chunk.GetInlineData(); len(data) > 0 {
+		return newChunkCopy(source.chunk, stamp, data)
 	}
-	return newChunkCopy(source.chunk, stamp, data)
+	buffer := core.AcquireBuffer(source.length)
+	data := buffer.Data[:0]
+	if err := s.readRange(ctx, source, func(blocks core.Blocks) error {
+		data = append(data, blocks.Data...)
+		return nil
+	}); err != nil {
+		return chunkCopy{}, err
+	}
+	content, err := newChunkCopy(source.chunk, stamp, data)
+	content.Buffer = buffer
+	return content, err
 }

@@ -89,6 +89,7 @@ func (s *server) DiscardChunks(ctx context.Context, request *pb.DiscardChunksReq
 	switch {
 	case err != nil:
 	case request.GetScope() == scopeNode:
+		s.pushes.inbox.DiscardChunks(lease, chunks)
 		var deletions []store.Deletion
 		for _, chunk := range chunks {
 			deletions = append(deletions, newExactDeletion(core.ChunkID(chunk.GetId()), store.Stamp{Lease: lease}))

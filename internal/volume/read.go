@@ -125,8 +125,11 @@ func (s *server) servePiece(ctx context.Context, r chunkRange, scope pb.VolumeSc
 	if r.length > maxPieceSize {
 		return core.Errorf(core.KindInvalid, "length %d exceeds the piece size %d", r.length, maxPieceSize)
 	}
-	// The grant comes before the read, so that a queued request holds no memory.
 	caller := transport.GetPeerIdentity(ctx).Site.Location()
+	if scope == scopeNode && caller != s.location {
+		return s.servePushedPiece(ctx, r, caller, send)
+	}
+	// The grant comes before the read, so that a queued request holds no memory.
 	err := s.network.acquireForRead(ctx, caller, r)
 	if err != nil || r.length == 0 && scope != scopeRelay {
 		return err

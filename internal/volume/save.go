@@ -71,9 +71,12 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 		return err
 	}
 	defer content.Buffer.Release()
-	locations, abandoned, err := s.saveCopy(ctx, content, candidates, core.LocationSet(header.GetPreferredLocations()), reportQueue)
+	locations, abandoned, err := s.saveCopy(ctx, content, candidates, header, reportQueue)
 	if err != nil {
 		return err
+	}
+	if locations.Without(core.LocationBucket).Len() == 1 { // No other site has the order.
+		s.startPush(content, header.GetPush())
 	}
 	return stream.Send(&pb.SaveChunkResponse{Locations: uint64(locations), AbandonedLocations: uint64(abandoned)})
 }
@@ -122,7 +125,7 @@ func (n *network) getOutageDuration(locations core.LocationSet) time.Duration {
 
 // saveCopy stores content in this site and, in parallel, at one of candidates if there are any.
 // abandoned is the set of the other candidates that it tried.
-func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, preferred core.LocationSet, reportQueue func() (stop func())) (locations, abandoned core.LocationSet, err error) {
+func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates core.LocationSet, header *pb.SaveChunkRequest, reportQueue func() (stop func())) (locations, abandoned core.LocationSet, err error) {
 	locations = core.NewLocationSet(s.location)
 	var attempted atomic.Uint64
 	copies, ctx := errgroup.WithContext(ctx)
@@ -130,10 +133,10 @@ func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, pr
 	if candidates != 0 {
 		copies.Go(func() error {
 			defer reportQueue()()
-			routes := s.network.listDirectRoutes(s.sortSaveLocations(candidates, preferred), content.ID[:])
+			routes := s.network.listDirectRoutes(s.sortSaveLocations(candidates, core.LocationSet(header.GetPreferredLocations())), content.ID[:])
 			location, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (core.Location, error) {
 				attempted.Or(uint64(core.NewLocationSet(r.location)))
-				return r.location, s.network.sendCopy(ctx, r, content, classDemand)
+				return r.location, s.network.sendCopyForPush(ctx, r, content, classDemand, header.GetPush())
 			})
 			locations = locations.With(location)
 			return err

@@ -69,8 +69,9 @@ func (s *server) validateLease(lease core.LeaseID) error {
 
 // validateSave checks the header of a client's save.
 func (s *server) validateSave(ctx context.Context, header *pb.SaveChunkRequest) error {
+	allowed := core.LocationSet(header.GetAllowedLocations())
 	return cmp.Or(validateRequest(ctx, scopeGlobal, header.GetChunk()), s.validateLease(core.LeaseID(header.GetLease())),
-		s.validateResidency(core.LocationSet(header.GetAllowedLocations()), s.location))
+		s.validateResidency(allowed, s.location), validatePushOrder(header.GetPush(), allowed))
 }
 
 // validateResidency refuses to bring bytes to a location outside allowed.

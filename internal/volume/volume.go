@@ -45,6 +45,7 @@ type server struct {
 	admission   storeAdmission
 	network     *network
 	fetcher     *fetcher
+	pushes      *pushState
 	repairs     repairQueue
 	readers     readerCounter
 	tracker     *tracker.Tracker
@@ -120,6 +121,10 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.disk.store.Close())
 	}
+	s.pushes, err = openPushState(s.disk, linkMemory)
+	if err != nil {
+		return nil, errors.Join(err, s.disk.store.Close())
+	}
 	s.compareDiskIdentity()
 	s.network.SetClusterVersion(s.disk.store.GetClusterVersion())
 	s.network.admitBucket = s.admitBucket
@@ -132,7 +137,7 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 	ctx, cancel := context.WithCancel(ctx)
 	s.fetcher.lifetime = ctx
 	var tasks sync.WaitGroup
-	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.network.reportLosses, s.followSiteState, s.runAdmission, s.runRepairs) {
+	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.network.reportLosses, s.followSiteState, s.runAdmission, s.runRepairs, s.runPushCollections) {
 		tasks.Go(func() { task(ctx) })
 	}
 	grpcServer := s.endpoint.NewServer(newAccessRules(), transport.WithPrecondition(s.checkDiskAdmission)...)
@@ -161,6 +166,7 @@ func newAccessRules() transport.Rules {
 		pb.Volume_SaveChunk_FullMethodName:        {SameSite: clients.SameSite, IsWrite: true},
 		pb.Volume_SaveStripe_FullMethodName:       {SameSite: clients.SameSite, IsWrite: true},
 		pb.Volume_AssembleChunk_FullMethodName:    {AnySite: volumes},
+		pb.Volume_OfferChunk_FullMethodName:       {AnySite: volumes},
 		pb.Volume_CloneChunk_FullMethodName:       {SameSite: clients.SameSite, AnySite: volumes, IsWrite: true},
 		pb.Volume_ReadChunk_FullMethodName:        clients,
 		pb.Volume_ConfirmChunks_FullMethodName:    clients,
@@ -191,6 +197,7 @@ func (s *server) followSiteState(ctx context.Context) {
 		s.updateGauges()
 		if state, err := s.meta.GetSiteState(ctx); err == nil {
 			s.applyClusterVersion(state.GetClusterVersion())
+			s.pushes.inbox.SetResidencyRevision(state.GetPolicy().GetResidencyRevision()) // Before a sweep can report that revision.
 			s.network.setSiteState(state)
 		}
 	})

@@ -1,0 +1,141 @@
+package volume
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
+	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const classPush = pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_NORMAL
+
+func newPushOrder(sites ...core.Location) *pb.PushOrder {
+	return &pb.PushOrder{Sites: uint64(core.NewLocationSet(sites...)), TrafficClass: classPush}
+}
+
+func (c *testCluster) getPrimary(site core.Location, chunk testChunk) *server {
+	return c.servers[c.rankVolumes(site, chunk)[0]]
+}
+
+func (c *testCluster) isPushed(site core.Location, chunk testChunk) bool {
+	return c.getPrimary(site, chunk).disk.cache.GetBlocks(chunk.Chunk) == newChunkRange(chunk.Chunk, 0, 0).getBlocks()
+}
+
+func (c *testCluster) countReceivedBytes(site core.Location) (byteCount int) {
+	for source := range c.Config().GetLocations().All() {
+		byteCount += c.getReceivedBytes(site, source)
+	}
+	return byteCount
+}
+
+func (c *testCluster) isDistributing(chunk testChunk) bool {
+	for _, s := range c.servers {
+		if blocks, exists := s.pushes.outbox.ReadRange(chunk.Chunk, 0, 0); exists {
+			blocks.Buffer.Release()
+			return true
+		}
+	}
+	return false
+}
+
+// pushChunk repeats request with new chunks until one reaches targets, since a busy machine can make any volume look silent.
+func (c *testCluster) pushChunk(request volumeclient.SaveRequest, targets ...core.Location) (chunk testChunk) {
+	for attempt := 0; attempt == 0 || slices.ContainsFunc(targets, func(site core.Location) bool { return !c.isPushed(site, chunk) }); attempt++ {
+		require.Less(c.t, attempt, 20, "no push has arrived")
+		c.waitForHeartbeats()
+		chunk = newTestChunk(codedSize)
+		request.Chunk, request.Data, request.Lease, request.Preferred = chunk.Chunk, chunk.data, testLease, core.NewLocationSet(mtl)
+		request.Push, request.Allowed = newPushOrder(targets...), core.NewLocationSet(targets...).With(lon).With(mtl)
+		locations, err := c.clients[lon].Save(c.t.Context(), request)
+		require.NoError(c.t, err)
+		chunk.Locations = uint64(locations)
+		c.waitUntil("the end of the push", func() bool { return !c.isDistributing(chunk) })
+	}
+	return chunk
+}
+
+func TestPushedChunkCrossesToItsSiteOnce(t *testing.T) {
+	c := startCodedCluster(t, 3, 6)
+	for _, request := range []volumeclient.SaveRequest{{}, {SiteOnly: true}} {
+		chunk := c.pushChunk(request, van)
+		require.False(t, core.GetLocations(chunk.Chunk).Contains(van))
+		require.Empty(t, c.listHolders(van, chunk), "a pushed chunk is no instance")
+		primary := c.getPrimary(van, chunk)
+		receivedBytes := c.countReceivedBytes(van)
+		require.NoError(t, primary.replicateChunk(t.Context(), newChunkRange(chunk.Chunk, core.AllLocations, classPush), van))
+		require.NotEmpty(t, c.listHolders(van, chunk))
+		require.Equal(t, receivedBytes, c.countReceivedBytes(van))
+		require.NoError(t, c.checkRead(van, chunk))
+	}
+}
+
+func TestPushAvoidsExcludedSitesAndIsFreed(t *testing.T) {
+	c := startCodedCluster(t, 4, 2)
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED)
+	discarded, orphaned := c.pushChunk(volumeclient.SaveRequest{}, van), c.pushChunk(volumeclient.SaveRequest{}, van)
+	require.Zero(t, c.countReceivedBytes(sel))
+
+	discarded.Locations = uint64(core.NewLocationSet(lon, mtl, van))
+	c.waitUntil("the discard", func() bool {
+		return c.clients[lon].Discard(t.Context(), testLease, []*pb.Chunk{discarded.Chunk}) == nil && !c.isPushed(van, discarded)
+	})
+	require.True(t, c.isPushed(van, orphaned))
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_GARBAGE)
+	c.waitUntil("the end of the lease", func() bool { return !c.isPushed(van, orphaned) })
+
+	chunk := newTestChunk(codedSize)
+	_, err := c.clients[lon].Save(t.Context(), volumeclient.SaveRequest{
+		Chunk: chunk.Chunk, Data: chunk.data, Lease: testLease, Allowed: core.NewLocationSet(lon, mtl), Push: newPushOrder(sel),
+	})
+	require.Equal(t, core.KindInvalid, core.GetKind(err))
+}
+
+// offerChunk has the primary of mtl offer chunk to that of target, which is to fetch it from source.
+func (c *testCluster) offerChunk(chunk testChunk, source, target core.Location) error {
+	distributor := c.getPrimary(mtl, chunk)
+	content, err := newChunkCopy(chunk.Chunk, store.Stamp{}, chunk.data)
+	if err != nil {
+		return err
+	}
+	distributor.pushes.outbox.AddChunk(content.ID, content.Blocks)
+	request := &pb.OfferChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(testLease), Order: newPushOrder(van, sel), SourceSite: uint32(source)}
+	_, err = distributor.network.Find(core.SiteID(target), c.rankVolumes(target, chunk)[0]).Control.OfferChunk(c.t.Context(), request)
+	return err
+}
+
+func TestSitePassesAPushedChunkOn(t *testing.T) {
+	c := startCodedCluster(t, 4, 1)
+	c.waitUntil("a chunk that van has passed on", func() bool {
+		chunk, relayedBytes := newTestChunk(codedSize), c.getReceivedBytes(sel, van)
+		return c.offerChunk(chunk, mtl, van) == nil && c.offerChunk(chunk, van, sel) == nil &&
+			c.isPushed(sel, chunk) && c.getReceivedBytes(sel, van) == relayedBytes+codedSize
+	})
+	c.stopVolume("van-volume-1")
+	c.waitUntil("a chunk whose relay is dead", func() bool {
+		chunk := newTestChunk(codedSize)
+		return c.offerChunk(chunk, van, sel) == nil && c.isPushed(sel, chunk)
+	})
+	require.Equal(t, core.KindInvalid, core.GetKind(c.offerChunk(newTestChunk(codedSize), core.LocationBucket, sel)))
+}
+
+func TestReadThatJoinedAFailedPushFetchesTheChunkItself(t *testing.T) {
+	c := startCodedCluster(t, 3, 1)
+	chunk := c.saveChunk(codedSize)
+	primary, priority := c.getPrimary(van, chunk), &transferPriority{urgentClass: classPush}
+	fetches := primary.fetcher.claimMissingPieces(newChunkRange(volumeclient.DescribeChunk(chunk.Chunk, 0), core.AllLocations, classPush), priority)
+	require.NoError(t, c.links.AddPartitions(t.Context(), emulator.Partition{From: "mtl", To: "van"}))
+	result := make(chan error)
+	go func() { result <- c.checkRead(van, chunk) }()
+	c.waitUntil("the read has promoted the push", func() bool { return priority.getClass() == classDemand })
+	require.Zero(t, c.countReceivedBytes(van))
+	for _, claimed := range fetches {
+		require.Error(t, primary.fetchPushedPiece(t.Context(), claimed, []route{{mtl, primary.network.Find(core.SiteID(mtl), "mtl-volume-1"), scopeNode}}))
+	}
+	require.NoError(t, <-result)
+}
