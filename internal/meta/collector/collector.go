@@ -51,6 +51,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	group.Go(func() error { return repeatPass(ctx, c.reviewPreserved) })
 	group.Go(func() error { return repeatPass(ctx, c.newSnapshotAborter()) })
 	group.Go(func() error { return repeatPass(ctx, c.backfillUsage) })
+	group.Go(func() error { return repeatPass(ctx, c.removeOrphanedTrees) })
 	group.Go(func() error { return c.drainDeletions(ctx) })
 	group.Go(func() error { return c.watchRetirements(ctx) })
 	return group.Wait()
