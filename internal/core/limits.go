@@ -55,3 +55,6 @@ func ValidateName(name []byte) error {
 	}
 	return nil
 }
+
+// MaxSnapshotCount is the limit of snapshots of one directory.
+const MaxSnapshotCount = 1024

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -116,7 +117,7 @@ func (s *server) prepareMutation(view *namespace.View, mutation *pb.Mutation) er
 		if err != nil {
 			return err
 		}
-		if err := newPolicy.CheckExpandedSize(); err != nil {
+		if err := cmp.Or(newPolicy.CheckExpandedSize(), newPolicy.CheckClusterVersion(s.state.siteState.Load().GetClusterVersion())); err != nil {
 			return err
 		}
 		available := s.endpoint.Config().GetLocations()

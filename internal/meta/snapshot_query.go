@@ -113,9 +113,9 @@ func (e queryExecutor) checkNotExpired(query *pb.Query) error {
 	return e.view.CheckNotExpired(core.InodeID(id))
 }
 
-// checkSnapshotCreation reserves keep_until_time for administrators, and scheduled for the meta nodes' own requests.
+// checkSnapshotCreation reserves keep_until_time for administrators, and schedule for the meta nodes' own requests.
 func (a authorizer) checkSnapshotCreation(request *pb.CreateSnapshot) error {
-	if request.GetScheduled() || request.GetKeepUntilTime() != 0 && a.identity.Role != config.RoleAdmin {
+	if request.GetSchedule() != nil || request.GetKeepUntilTime() != 0 && a.identity.Role != config.RoleAdmin {
 		return core.Errorf(core.KindPermission, "certificate %q of role %s may not set a snapshot's keep-until time or schedule", a.identity.Name, a.identity.Role)
 	}
 	return nil

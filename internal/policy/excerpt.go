@@ -14,25 +14,44 @@ import (
 // BuildExcerpt returns source, which Parse must accept, without the patterns that cannot match in the absolute path
 // subtree. A rule that is left without a pattern or an effect is omitted. Within subtree, the remaining rules
 // evaluate as in source. Comments and anchors are dropped, since they can name other trees.
-func BuildExcerpt(source []byte, subtree string) ([]byte, error) {
+//
+// It also omits the keys that a build whose highest cluster version is version would refuse. If
+// subtree is empty and there is no such key, it returns source.
+func BuildExcerpt(source []byte, subtree string, version core.ClusterVersion) ([]byte, error) {
 	var root struct{ Rules yaml.Node }
 	if _, err := config.DecodeYAML(source, &root); err != nil {
 		return nil, err
 	}
+	if subtree == "" && !slices.ContainsFunc(root.Rules.Content, func(rule *yaml.Node) bool { return hasUnknownKey(rule, version) }) {
+		return source, nil
+	}
 	selected := &yaml.Node{Kind: yaml.SequenceNode}
 	for index, rule := range root.Rules.Content {
-		if excerpt := excerptRule(rule, index, subtree); excerpt != nil {
+		if excerpt := excerptRule(rule, index, subtree, version); excerpt != nil {
 			selected.Content = append(selected.Content, excerpt)
 		}
 	}
 	return yaml.Marshal(&yaml.Node{
 		Kind: yaml.MappingNode, Content: []*yaml.Node{newStringNode("rules"), selected},
-		HeadComment: "An excerpt for this client's certificate. Applying it would withdraw the rest of the policy.",
+		HeadComment: "An excerpt for this client's certificate and release. Applying it would withdraw the rest of the policy.",
 	})
 }
 
+func isKnownKey(key string, version core.ClusterVersion) bool {
+	return key != snapshotKey || version >= core.ClusterVersion5
+}
+
+func hasUnknownKey(rule *yaml.Node, version core.ClusterVersion) bool {
+	for entry := range slices.Chunk(resolveAlias(rule).Content, 2) {
+		if !isKnownKey(entry[0].Value, version) {
+			return true
+		}
+	}
+	return false
+}
+
 // excerptRule returns nil for a rule to omit. The result always has a name, because the default depends on index.
-func excerptRule(rule *yaml.Node, index int, subtree string) *yaml.Node {
+func excerptRule(rule *yaml.Node, index int, subtree string, version core.ClusterVersion) *yaml.Node {
 	name, globs := newStringNode(formatDefaultName(index)), &yaml.Node{Kind: yaml.SequenceNode}
 	excerpt := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle, Content: []*yaml.Node{newStringNode("name"), name, newStringNode("match"), globs}}
 	hasEffect := false
@@ -43,7 +62,9 @@ func excerptRule(rule *yaml.Node, index int, subtree string) *yaml.Node {
 		case "match":
 			globs.Content = selectGlobs(value, subtree)
 		default:
-			excerpt.Content, hasEffect = append(excerpt.Content, entry...), hasEffect || key != "when"
+			if isKnownKey(key, version) {
+				excerpt.Content, hasEffect = append(excerpt.Content, entry...), hasEffect || key != "when"
+			}
 		}
 	}
 	if !hasEffect || len(globs.Content) == 0 {

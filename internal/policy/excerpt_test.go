@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -22,7 +23,7 @@ func TestSubtreeExcerptEvaluatesLikeThePolicyAndNamesNoOtherTree(t *testing.T) {
 	sites := []*pb.SiteInfo{{Id: 1, Name: "lon"}, {Id: 2, Name: "van"}}
 	whole, err := Parse([]byte(sharedPolicySource), sites)
 	require.NoError(t, err)
-	source, err := BuildExcerpt([]byte(sharedPolicySource), "/shows/kestrel")
+	source, err := BuildExcerpt([]byte(sharedPolicySource), "/shows/kestrel", core.MaxClusterVersion)
 	require.NoError(t, err)
 	excerpt, err := Parse(source, sites)
 	require.NoError(t, err, "%s", source)
@@ -32,7 +33,7 @@ func TestSubtreeExcerptEvaluatesLikeThePolicyAndNamesNoOtherTree(t *testing.T) {
 		require.Equal(t, whole.Evaluate(path, attributes, 0), excerpt.Evaluate(path, attributes, 0), path)
 	}
 	for _, blank := range []string{"", "# heron\n", "rules:\n", "rules: [] # heron\n"} {
-		source, err := BuildExcerpt([]byte(blank), "/shows/kestrel")
+		source, err := BuildExcerpt([]byte(blank), "/shows/kestrel", core.MaxClusterVersion)
 		require.NoError(t, err)
 		require.Regexp(t, "^# An excerpt.*\nrules: \\[\\]\n$", string(source))
 	}

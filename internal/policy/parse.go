@@ -19,7 +19,7 @@ import (
 var (
 	ruleKeys = []string{
 		"name", "match", "when", "place_on", "priority", "owner", "evict_origin",
-		"confine_to", "exclude_from", "keep_versions", "keep_inline", "durability", "live",
+		"confine_to", "exclude_from", "keep_versions", "keep_inline", "durability", "live", snapshotKey,
 	}
 	conditionKeys = []string{"older_than", "larger_than"}
 
@@ -167,6 +167,9 @@ func (p *parser) parseKey(rule *Rule, key string, node *yaml.Node) error {
 	switch key {
 	case "when":
 		return visitMapping(node, conditionKeys, func(key string, value *yaml.Node) error { return p.parseKey(rule, key, value) })
+	case snapshotKey:
+		rule.hasSnapshot = true
+		return visitMapping(node, snapshotKeys, func(key string, value *yaml.Node) error { return p.parseKey(rule, key, value) })
 	case "match", "place_on", "confine_to", "exclude_from":
 		return p.parseScalars(key, node, parse)
 	}
@@ -174,7 +177,7 @@ func (p *parser) parseKey(rule *Rule, key string, node *yaml.Node) error {
 }
 
 // parseValue stores the value of key, or one element of its list, in rule.
-func (p *parser) parseValue(rule *Rule, key, text string) error {
+func (p *parser) parseValue(rule *Rule, key, text string) (err error) {
 	switch key {
 	case "name":
 		rule.Name = text
@@ -193,6 +196,12 @@ func (p *parser) parseValue(rule *Rule, key, text string) error {
 		return rule.keepVersions.set(parseDuration(text))
 	case "keep_inline":
 		return rule.keepInline.set(parseDuration(text))
+	case "every":
+		rule.snapshot.Interval, err = parseDuration(text)
+		return err
+	case "keep":
+		rule.snapshot.Retention, err = parseDuration(text)
+		return err
 	case "priority":
 		return rule.priority.set(parseKeyword("value", text, priorityByName))
 	case "evict_origin":

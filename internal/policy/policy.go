@@ -104,6 +104,8 @@ type settings struct {
 	live           optional[bool]
 	keepVersions   optional[time.Duration]
 	keepInline     optional[time.Duration]
+	hasSnapshot    bool
+	snapshot       SnapshotSchedule
 }
 
 type optional[T comparable] struct {

@@ -35,7 +35,7 @@ func (r *Rule) validateKeys() error {
 	case r.placeOn&^r.allowed != 0:
 		return r.newError("has a place_on location that its own confine_to or exclude_from forbids")
 	}
-	return nil
+	return r.validateSnapshot()
 }
 
 // CheckLocations returns an error, with its line, if the policy cannot be met by

@@ -32,8 +32,8 @@ type Snapshot struct {
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	CreateTime    int64                  `protobuf:"varint,5,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"` // By the clock of the directory's owner.
 	KeepUntilTime int64                  `protobuf:"varint,6,opt,name=keep_until_time,json=keepUntilTime,proto3" json:"keep_until_time,omitempty"`
-	Scheduled     bool                   `protobuf:"varint,7,opt,name=scheduled,proto3" json:"scheduled,omitempty"` // A rule has created it, and deletes it.
-	Pending       bool                   `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`     // Not every owner is known to have applied its beginning. It cannot be read.
+	Schedule      *SnapshotSchedule      `protobuf:"bytes,7,opt,name=schedule,proto3" json:"schedule,omitempty"` // Present if a rule has created it, and deletes it.
+	Pending       bool                   `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`  // Not every owner is known to have applied its beginning. It cannot be read.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,11 +110,11 @@ func (x *Snapshot) GetKeepUntilTime() int64 {
 	return 0
 }
 
-func (x *Snapshot) GetScheduled() bool {
+func (x *Snapshot) GetSchedule() *SnapshotSchedule {
 	if x != nil {
-		return x.Scheduled
+		return x.Schedule
 	}
-	return false
+	return nil
 }
 
 func (x *Snapshot) GetPending() bool {
@@ -124,6 +124,58 @@ func (x *Snapshot) GetPending() bool {
 	return false
 }
 
+type SnapshotSchedule struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Rule                 string                 `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
+	RetentionNanoseconds int64                  `protobuf:"varint,2,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"` // At the creation. It applies once the rule is gone.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SnapshotSchedule) Reset() {
+	*x = SnapshotSchedule{}
+	mi := &file_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotSchedule) ProtoMessage() {}
+
+func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
+func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SnapshotSchedule) GetRule() string {
+	if x != nil {
+		return x.Rule
+	}
+	return ""
+}
+
+func (x *SnapshotSchedule) GetRetentionNanoseconds() int64 {
+	if x != nil {
+		return x.RetentionNanoseconds
+	}
+	return 0
+}
+
 // CreateSnapshot begins a snapshot. The replication engine of the caller's site then completes or aborts it.
 type CreateSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -131,14 +183,14 @@ type CreateSnapshot struct {
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`                                       // Random and nonzero. A repetition with the same nonce succeeds.
 	KeepUntilTime int64                  `protobuf:"varint,4,opt,name=keep_until_time,json=keepUntilTime,proto3" json:"keep_until_time,omitempty"` // Only for administrators.
-	Scheduled     bool                   `protobuf:"varint,5,opt,name=scheduled,proto3" json:"scheduled,omitempty"`                                // Only for meta nodes.
+	Schedule      *SnapshotSchedule      `protobuf:"bytes,5,opt,name=schedule,proto3" json:"schedule,omitempty"`                                   // Only for meta nodes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateSnapshot) Reset() {
 	*x = CreateSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[1]
+	mi := &file_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +202,7 @@ func (x *CreateSnapshot) String() string {
 func (*CreateSnapshot) ProtoMessage() {}
 
 func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[1]
+	mi := &file_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +215,7 @@ func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshot.ProtoReflect.Descriptor instead.
 func (*CreateSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CreateSnapshot) GetDirectory() uint64 {
@@ -194,11 +246,11 @@ func (x *CreateSnapshot) GetKeepUntilTime() int64 {
 	return 0
 }
 
-func (x *CreateSnapshot) GetScheduled() bool {
+func (x *CreateSnapshot) GetSchedule() *SnapshotSchedule {
 	if x != nil {
-		return x.Scheduled
+		return x.Schedule
 	}
-	return false
+	return nil
 }
 
 // FinishSnapshot completes or aborts a pending snapshot.
@@ -213,7 +265,7 @@ type FinishSnapshot struct {
 
 func (x *FinishSnapshot) Reset() {
 	*x = FinishSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +277,7 @@ func (x *FinishSnapshot) String() string {
 func (*FinishSnapshot) ProtoMessage() {}
 
 func (x *FinishSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +290,7 @@ func (x *FinishSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSnapshot.ProtoReflect.Descriptor instead.
 func (*FinishSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FinishSnapshot) GetDirectory() uint64 {
@@ -273,7 +325,7 @@ type DeleteSnapshot struct {
 
 func (x *DeleteSnapshot) Reset() {
 	*x = DeleteSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +337,7 @@ func (x *DeleteSnapshot) String() string {
 func (*DeleteSnapshot) ProtoMessage() {}
 
 func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +350,7 @@ func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshot.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeleteSnapshot) GetDirectory() uint64 {
@@ -327,7 +379,7 @@ type PreservedId struct {
 
 func (x *PreservedId) Reset() {
 	*x = PreservedId{}
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +391,7 @@ func (x *PreservedId) String() string {
 func (*PreservedId) ProtoMessage() {}
 
 func (x *PreservedId) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +404,7 @@ func (x *PreservedId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreservedId.ProtoReflect.Descriptor instead.
 func (*PreservedId) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PreservedId) GetInode() uint64 {
@@ -386,7 +438,7 @@ type ReviewPreserved struct {
 
 func (x *ReviewPreserved) Reset() {
 	*x = ReviewPreserved{}
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +450,7 @@ func (x *ReviewPreserved) String() string {
 func (*ReviewPreserved) ProtoMessage() {}
 
 func (x *ReviewPreserved) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +463,7 @@ func (x *ReviewPreserved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviewPreserved.ProtoReflect.Descriptor instead.
 func (*ReviewPreserved) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReviewPreserved) GetIds() []*PreservedId {
@@ -430,7 +482,7 @@ type SnapshotEpoch struct {
 
 func (x *SnapshotEpoch) Reset() {
 	*x = SnapshotEpoch{}
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +494,7 @@ func (x *SnapshotEpoch) String() string {
 func (*SnapshotEpoch) ProtoMessage() {}
 
 func (x *SnapshotEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +507,7 @@ func (x *SnapshotEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEpoch.ProtoReflect.Descriptor instead.
 func (*SnapshotEpoch) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotEpoch) GetCounts() []uint64 {
@@ -475,7 +527,7 @@ type PreservedAssignment struct {
 
 func (x *PreservedAssignment) Reset() {
 	*x = PreservedAssignment{}
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +539,7 @@ func (x *PreservedAssignment) String() string {
 func (*PreservedAssignment) ProtoMessage() {}
 
 func (x *PreservedAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +552,7 @@ func (x *PreservedAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreservedAssignment.ProtoReflect.Descriptor instead.
 func (*PreservedAssignment) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PreservedAssignment) GetId() *PreservedId {
@@ -535,7 +587,7 @@ type SnapshotEffect struct {
 
 func (x *SnapshotEffect) Reset() {
 	*x = SnapshotEffect{}
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +599,7 @@ func (x *SnapshotEffect) String() string {
 func (*SnapshotEffect) ProtoMessage() {}
 
 func (x *SnapshotEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +612,7 @@ func (x *SnapshotEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEffect.ProtoReflect.Descriptor instead.
 func (*SnapshotEffect) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotEffect) GetChange() isSnapshotEffect_Change {
@@ -692,7 +744,7 @@ type StoredPreserved struct {
 
 func (x *StoredPreserved) Reset() {
 	*x = StoredPreserved{}
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +756,7 @@ func (x *StoredPreserved) String() string {
 func (*StoredPreserved) ProtoMessage() {}
 
 func (x *StoredPreserved) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +769,7 @@ func (x *StoredPreserved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPreserved.ProtoReflect.Descriptor instead.
 func (*StoredPreserved) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredPreserved) GetStartEpoch() []uint64 {
@@ -759,7 +811,7 @@ type SnapshotUsageQuery struct {
 
 func (x *SnapshotUsageQuery) Reset() {
 	*x = SnapshotUsageQuery{}
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +823,7 @@ func (x *SnapshotUsageQuery) String() string {
 func (*SnapshotUsageQuery) ProtoMessage() {}
 
 func (x *SnapshotUsageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +836,7 @@ func (x *SnapshotUsageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotUsageQuery.ProtoReflect.Descriptor instead.
 func (*SnapshotUsageQuery) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotUsageQuery) GetId() uint64 {
@@ -812,7 +864,7 @@ type SnapshotUsage struct {
 
 func (x *SnapshotUsage) Reset() {
 	*x = SnapshotUsage{}
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +876,7 @@ func (x *SnapshotUsage) String() string {
 func (*SnapshotUsage) ProtoMessage() {}
 
 func (x *SnapshotUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +889,7 @@ func (x *SnapshotUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotUsage.ProtoReflect.Descriptor instead.
 func (*SnapshotUsage) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotUsage) GetHeldBytes() uint64 {
@@ -872,7 +924,7 @@ type SnapshotsWithinQuery struct {
 
 func (x *SnapshotsWithinQuery) Reset() {
 	*x = SnapshotsWithinQuery{}
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +936,7 @@ func (x *SnapshotsWithinQuery) String() string {
 func (*SnapshotsWithinQuery) ProtoMessage() {}
 
 func (x *SnapshotsWithinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +949,7 @@ func (x *SnapshotsWithinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotsWithinQuery.ProtoReflect.Descriptor instead.
 func (*SnapshotsWithinQuery) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotsWithinQuery) GetDirectory() uint64 {
@@ -918,7 +970,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xe3\x01\n" +
+	"\x0esnapshot.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xfe\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12\x12\n" +
@@ -926,15 +978,18 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vcreate_time\x18\x05 \x01(\x03R\n" +
 	"createTime\x12&\n" +
-	"\x0fkeep_until_time\x18\x06 \x01(\x03R\rkeepUntilTime\x12\x1c\n" +
-	"\tscheduled\x18\a \x01(\bR\tscheduled\x12\x18\n" +
-	"\apending\x18\b \x01(\bR\apending\"\x9e\x01\n" +
+	"\x0fkeep_until_time\x18\x06 \x01(\x03R\rkeepUntilTime\x127\n" +
+	"\bschedule\x18\a \x01(\v2\x1b.shotfs.v1.SnapshotScheduleR\bschedule\x12\x18\n" +
+	"\apending\x18\b \x01(\bR\apending\"[\n" +
+	"\x10SnapshotSchedule\x12\x12\n" +
+	"\x04rule\x18\x01 \x01(\tR\x04rule\x123\n" +
+	"\x15retention_nanoseconds\x18\x02 \x01(\x03R\x14retentionNanoseconds\"\xb9\x01\n" +
 	"\x0eCreateSnapshot\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12&\n" +
-	"\x0fkeep_until_time\x18\x04 \x01(\x03R\rkeepUntilTime\x12\x1c\n" +
-	"\tscheduled\x18\x05 \x01(\bR\tscheduled\"T\n" +
+	"\x0fkeep_until_time\x18\x04 \x01(\x03R\rkeepUntilTime\x127\n" +
+	"\bschedule\x18\x05 \x01(\v2\x1b.shotfs.v1.SnapshotScheduleR\bschedule\"T\n" +
 	"\x0eFinishSnapshot\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -992,39 +1047,42 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 	return file_snapshot_proto_rawDescData
 }
 
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),             // 0: shotfs.v1.Snapshot
-	(*CreateSnapshot)(nil),       // 1: shotfs.v1.CreateSnapshot
-	(*FinishSnapshot)(nil),       // 2: shotfs.v1.FinishSnapshot
-	(*DeleteSnapshot)(nil),       // 3: shotfs.v1.DeleteSnapshot
-	(*PreservedId)(nil),          // 4: shotfs.v1.PreservedId
-	(*ReviewPreserved)(nil),      // 5: shotfs.v1.ReviewPreserved
-	(*SnapshotEpoch)(nil),        // 6: shotfs.v1.SnapshotEpoch
-	(*PreservedAssignment)(nil),  // 7: shotfs.v1.PreservedAssignment
-	(*SnapshotEffect)(nil),       // 8: shotfs.v1.SnapshotEffect
-	(*StoredPreserved)(nil),      // 9: shotfs.v1.StoredPreserved
-	(*SnapshotUsageQuery)(nil),   // 10: shotfs.v1.SnapshotUsageQuery
-	(*SnapshotUsage)(nil),        // 11: shotfs.v1.SnapshotUsage
-	(*SnapshotsWithinQuery)(nil), // 12: shotfs.v1.SnapshotsWithinQuery
-	(*Link)(nil),                 // 13: shotfs.v1.Link
-	(*Inode)(nil),                // 14: shotfs.v1.Inode
+	(*SnapshotSchedule)(nil),     // 1: shotfs.v1.SnapshotSchedule
+	(*CreateSnapshot)(nil),       // 2: shotfs.v1.CreateSnapshot
+	(*FinishSnapshot)(nil),       // 3: shotfs.v1.FinishSnapshot
+	(*DeleteSnapshot)(nil),       // 4: shotfs.v1.DeleteSnapshot
+	(*PreservedId)(nil),          // 5: shotfs.v1.PreservedId
+	(*ReviewPreserved)(nil),      // 6: shotfs.v1.ReviewPreserved
+	(*SnapshotEpoch)(nil),        // 7: shotfs.v1.SnapshotEpoch
+	(*PreservedAssignment)(nil),  // 8: shotfs.v1.PreservedAssignment
+	(*SnapshotEffect)(nil),       // 9: shotfs.v1.SnapshotEffect
+	(*StoredPreserved)(nil),      // 10: shotfs.v1.StoredPreserved
+	(*SnapshotUsageQuery)(nil),   // 11: shotfs.v1.SnapshotUsageQuery
+	(*SnapshotUsage)(nil),        // 12: shotfs.v1.SnapshotUsage
+	(*SnapshotsWithinQuery)(nil), // 13: shotfs.v1.SnapshotsWithinQuery
+	(*Link)(nil),                 // 14: shotfs.v1.Link
+	(*Inode)(nil),                // 15: shotfs.v1.Inode
 }
 var file_snapshot_proto_depIdxs = []int32{
-	13, // 0: shotfs.v1.PreservedId.link:type_name -> shotfs.v1.Link
-	4,  // 1: shotfs.v1.ReviewPreserved.ids:type_name -> shotfs.v1.PreservedId
-	4,  // 2: shotfs.v1.PreservedAssignment.id:type_name -> shotfs.v1.PreservedId
-	6,  // 3: shotfs.v1.SnapshotEffect.set_epoch:type_name -> shotfs.v1.SnapshotEpoch
-	0,  // 4: shotfs.v1.SnapshotEffect.begin:type_name -> shotfs.v1.Snapshot
-	7,  // 5: shotfs.v1.SnapshotEffect.preserve:type_name -> shotfs.v1.PreservedAssignment
-	7,  // 6: shotfs.v1.SnapshotEffect.reassign:type_name -> shotfs.v1.PreservedAssignment
-	4,  // 7: shotfs.v1.SnapshotEffect.release:type_name -> shotfs.v1.PreservedId
-	14, // 8: shotfs.v1.StoredPreserved.inode:type_name -> shotfs.v1.Inode
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	1,  // 0: shotfs.v1.Snapshot.schedule:type_name -> shotfs.v1.SnapshotSchedule
+	1,  // 1: shotfs.v1.CreateSnapshot.schedule:type_name -> shotfs.v1.SnapshotSchedule
+	14, // 2: shotfs.v1.PreservedId.link:type_name -> shotfs.v1.Link
+	5,  // 3: shotfs.v1.ReviewPreserved.ids:type_name -> shotfs.v1.PreservedId
+	5,  // 4: shotfs.v1.PreservedAssignment.id:type_name -> shotfs.v1.PreservedId
+	7,  // 5: shotfs.v1.SnapshotEffect.set_epoch:type_name -> shotfs.v1.SnapshotEpoch
+	0,  // 6: shotfs.v1.SnapshotEffect.begin:type_name -> shotfs.v1.Snapshot
+	8,  // 7: shotfs.v1.SnapshotEffect.preserve:type_name -> shotfs.v1.PreservedAssignment
+	8,  // 8: shotfs.v1.SnapshotEffect.reassign:type_name -> shotfs.v1.PreservedAssignment
+	5,  // 9: shotfs.v1.SnapshotEffect.release:type_name -> shotfs.v1.PreservedId
+	15, // 10: shotfs.v1.StoredPreserved.inode:type_name -> shotfs.v1.Inode
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -1033,7 +1091,7 @@ func file_snapshot_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_snapshot_proto_msgTypes[8].OneofWrappers = []any{
+	file_snapshot_proto_msgTypes[9].OneofWrappers = []any{
 		(*SnapshotEffect_SetEpoch)(nil),
 		(*SnapshotEffect_Begin)(nil),
 		(*SnapshotEffect_Complete)(nil),
@@ -1048,7 +1106,7 @@ func file_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

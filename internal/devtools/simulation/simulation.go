@@ -50,6 +50,9 @@ func runSeedWith(seed uint64, logger *slog.Logger, startOtherFaults func(*simula
 	s.runFor(5 * time.Second)
 	s.workloadStopped = true
 	hash := s.checkFinalState()
+	if s.finalCheck != nil && s.violation == nil {
+		s.finalCheck()
+	}
 	return Summary{Counts: s.counts, StateHash: hash}, s.violation
 }
 
@@ -81,7 +84,8 @@ type simulation struct {
 	isUpgraded      bool           // It started at cluster version 2, where a rename borrows whole directories.
 	faultsStopped   bool
 	workloadStopped bool
-	activeCount     int // Requests and administrative actions that have not finished.
+	activeCount     int    // Requests and administrative actions that have not finished.
+	finalCheck      func() // Unless nil, it follows checkFinalState.
 }
 
 func newSimulation(seed uint64, siteCount int, logger *slog.Logger) *simulation {

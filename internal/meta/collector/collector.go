@@ -50,6 +50,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	group.Go(func() error { return repeatPass(ctx, c.expireSaveOutcomes) })
 	group.Go(func() error { return repeatPass(ctx, c.reviewPreserved) })
 	group.Go(func() error { return repeatPass(ctx, c.newSnapshotAborter()) })
+	group.Go(func() error { return repeatPass(ctx, (&snapshotScheduler{Collector: c}).runPass) })
 	group.Go(func() error { return repeatPass(ctx, c.backfillUsage) })
 	group.Go(func() error { return repeatPass(ctx, c.removeOrphanedTrees) })
 	group.Go(func() error { return c.drainDeletions(ctx) })

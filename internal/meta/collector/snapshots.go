@@ -60,9 +60,11 @@ func (c *Collector) ownsInode(id uint64) bool {
 	return err == nil && object.Owner == c.site
 }
 
-// submitSnapshotChange only logs a failure: it may be that of another site, and a later pass repeats the change.
-func (c *Collector) submitSnapshotChange(ctx context.Context, mutation *pb.Mutation) {
-	if _, err := c.options.Submit(ctx, mutation); err != nil && ctx.Err() == nil {
+// submitSnapshotChange reports success. It only logs a failure: that may be another site's, and a later pass repeats the change.
+func (c *Collector) submitSnapshotChange(ctx context.Context, mutation *pb.Mutation) bool {
+	_, err := c.options.Submit(ctx, mutation)
+	if err != nil && ctx.Err() == nil {
 		slog.Warn("a change to a snapshot failed and will be repeated", "mutation", mutation, "error", err)
 	}
+	return err == nil
 }

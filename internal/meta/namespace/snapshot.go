@@ -20,9 +20,6 @@ import (
 // each inode and entry that of the record that last wrote it. A snapshot is pending until every owner in its
 // tree has applied the marker. The record that completes it depends on all that those owners emitted before.
 
-// MaxSnapshotCount is the limit of snapshots of one directory.
-const MaxSnapshotCount = 1024
-
 const snapshotSiteBitCount = 8
 
 func makeSnapshotID(site core.SiteID, number uint64) uint64 {
@@ -162,13 +159,13 @@ func (p *planner) planCreateSnapshot(request *pb.CreateSnapshot) error {
 		p.addSnapshotEffect(&pb.SnapshotEffect{Change: &pb.SnapshotEffect_Delete{Delete: existing.Id}})
 	case existing != nil:
 		return core.Errorf(core.KindExists, "snapshot %q exists", request.Name)
-	case len(directory.SnapshotIds) >= MaxSnapshotCount:
-		return core.Errorf(core.KindTooLarge, "the directory has reached the limit of %d snapshots", MaxSnapshotCount)
+	case len(directory.SnapshotIds) >= core.MaxSnapshotCount:
+		return core.Errorf(core.KindTooLarge, "the directory has reached the limit of %d snapshots", core.MaxSnapshotCount)
 	}
 	p.addSnapshotEffect(&pb.SnapshotEffect{Change: &pb.SnapshotEffect_Begin{Begin: &pb.Snapshot{
 		Id:        makeSnapshotID(p.site, core.Vector(p.loadSettings().SnapshotEpoch).Get(p.site)+1),
 		Directory: directory.id, Name: request.Name, Nonce: request.Nonce,
-		CreateTime: p.now, KeepUntilTime: request.KeepUntilTime, Scheduled: request.Scheduled, Pending: true,
+		CreateTime: p.now, KeepUntilTime: request.KeepUntilTime, Schedule: request.Schedule, Pending: true,
 	}}})
 	return checkLinked(directory)
 }

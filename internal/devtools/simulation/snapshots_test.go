@@ -1,0 +1,5 @@
+package simulation
+
+import "testing"
+
+func TestSnapshotSeeds(t *testing.T) { runSeeds(t, RunSnapshotSeed) }
