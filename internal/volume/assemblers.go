@@ -26,8 +26,12 @@ func (n *network) listAssemblers(site core.SiteID) []*peers.Peer {
 	if punctual := slices.DeleteFunc(slices.Clone(volumes), (*peers.Peer).IsLagging); 2*len(punctual) >= len(volumes) {
 		volumes = punctual
 	}
-	count := max(int(math.Ceil(n.getBandwidth(site.Location())/assemblerRate)), minAssemblerCount)
-	return volumes[:min(count, len(volumes))]
+	return volumes[:min(n.countAssemblers(site), len(volumes))]
+}
+
+// countAssemblers returns how many volumes it takes to fill the link to site.
+func (n *network) countAssemblers(site core.SiteID) int {
+	return max(int(math.Ceil(n.getBandwidth(site.Location())/assemblerRate)), minAssemblerCount)
 }
 
 // selectAssembler returns the least loaded of listAssemblers, or nil. It prefers one that keeps a fragment of chunk, and so sends one less.

@@ -30,7 +30,6 @@ type assembly struct {
 
 	// These are guarded by assemblyTable.mutex.
 	layout      stripe.Layout
-	digest      uint64
 	buffer      *core.Buffer // Nil before the first fragment.
 	isClaimed   []bool
 	copiedCount int
@@ -110,7 +109,7 @@ func (t *assemblyTable) claimFragment(request fragmentstream.Request, fragment s
 		if !t.memory.TryAcquire(int64(byteCount)) {
 			return nil, nil, core.Errorf(core.KindUnavailable, "the chunks that are being assembled exceed %d bytes", assemblyMemoryLimit)
 		}
-		target.layout, target.digest = fragment.Layout, request.Header.GetStripeDigest()
+		target.layout = fragment.Layout
 		target.buffer, target.isClaimed = core.AcquireBuffer(byteCount), make([]bool, fragment.GetRequiredCount())
 	}
 	if fragment.Layout != target.layout || byteCount != len(target.buffer.Data) || fragment.Index >= fragment.DataCount {
@@ -171,21 +170,5 @@ func (s *server) AssembleChunk(ctx context.Context, request *pb.AssembleChunkReq
 		return nil, err
 	}
 	defer releaseEncoding(fragments)
-	if err := checkStripeDigest(fragments, assembled.digest); err != nil {
-		return nil, err
-	}
 	return &pb.VolumeAcknowledgement{}, s.storeEncoded(ctx, content, fragments)
-}
-
-// checkStripeDigest fails unless the writer has stored the same fragments in its site. Its
-// volumes have checked them only against their own tables, which wrong parity would pass.
-func checkStripeDigest(fragments []chunkCopy, writerDigest uint64) error {
-	blocks := make([]core.Blocks, len(fragments))
-	for index, fragment := range fragments {
-		blocks[index] = fragment.Blocks
-	}
-	if stripe.ComputeDigest(blocks) != writerDigest {
-		return core.Errorf(core.KindCorrupt, "the writer of chunk %v has computed wrong fragments", fragments[0].ID)
-	}
-	return nil
 }

@@ -16,6 +16,8 @@ const (
 	minGrantSize   = 4 << 10
 	minCredit      = 32 << 10
 	creditDuration = 10 * time.Millisecond
+	// maxGrantSize covers all fragments of a chunk.
+	maxGrantSize = 2 * core.MaxChunkSize
 	// lossReportInterval is below a long link's round trip, the time that TCP needs to notice a loss.
 	lossReportInterval = 100 * time.Millisecond
 	// minQueueDelay is the wait for a grant that shows a queue at the link.
@@ -114,32 +116,36 @@ func (n *network) callCoordinator(ctx context.Context, request *pb.AcquireBandwi
 	if len(coordinators) > 0 && coordinators[0].AnswersProbesLate() && n.GetLayout().IsCoded() {
 		peers.MoveToEnd(coordinators, (*peers.Peer).AnswersProbesLate)
 	}
-	_, err := peers.Hedge(ctx, peers.NewAttempts(coordinators, func(ctx context.Context, peer *peers.Peer) (*pb.VolumeAcknowledgement, error) {
+	response, err := peers.Hedge(ctx, peers.NewAttempts(coordinators, func(ctx context.Context, peer *peers.Peer) (*pb.AcquireBandwidthResponse, error) {
 		if n.isSelf(peer) {
-			return nil, n.callPacer(ctx, request)
+			return n.callPacer(ctx, request)
 		}
 		return peer.Control.AcquireBandwidth(ctx, request)
 	}))
+	if response.GetIsCongested() {
+		n.links[request.GetLocation()][getDirection(request)].congestion.Record()
+	}
 	return err
 }
 
-func (n *network) callPacer(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
-	if int(request.GetLocation()) >= len(n.links) || request.GetByteCount() > core.MaxChunkSize {
-		return core.Errorf(core.KindInvalid, "invalid location %d or byte_count %d", request.GetLocation(), request.GetByteCount())
+func (n *network) callPacer(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
+	if int(request.GetLocation()) >= len(n.links) || request.GetByteCount() > maxGrantSize {
+		return nil, core.Errorf(core.KindInvalid, "invalid location %d or byte_count %d", request.GetLocation(), request.GetByteCount())
 	}
 	pacer := n.links[request.GetLocation()][getDirection(request)].pacer
 	if request.GetRetransmittedBytes() > 0 {
 		pacer.RecordLoss(request.GetRetransmittedBytes())
-		return nil
+		return &pb.AcquireBandwidthResponse{}, nil
 	}
 	id, err := core.ParseChunkID(request.GetChunkId())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return pacer.Acquire(ctx, request.GetTrafficClass(), id, int(request.GetByteCount()))
+	response := &pb.AcquireBandwidthResponse{IsCongested: pacer.IsCongested()}
+	return response, pacer.Acquire(ctx, request.GetTrafficClass(), id, int(request.GetByteCount()))
 }
 
 // AcquireBandwidth implements pb.VolumeServer.
-func (s *server) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.VolumeAcknowledgement, error) {
-	return &pb.VolumeAcknowledgement{}, s.network.callPacer(ctx, request)
+func (s *server) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
+	return s.network.callPacer(ctx, request)
 }

@@ -39,6 +39,8 @@ type link [2]struct {
 	isGrantPending  atomic.Bool  // A grant for ungrantedBytes has been requested.
 	// demandProgress advances when a save completes, or a piece of its class leaves a queue.
 	demandProgress core.Progress
+	// congestion advances when a request for a grant finds a queue.
+	congestion core.Progress
 }
 
 func (n *network) getBandwidth(location core.Location) float64 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // missedFragmentSet has the fragments that their holders failed to store after the save had enough others.
@@ -60,7 +61,16 @@ func (s *server) rebuildMissedFragment(ctx context.Context, target holding, miss
 		return nil
 	}
 	isMissing, err := checkTarget(ctx, target, missed.Info)
-	if isMissing && err == nil {
+	switch {
+	case !isMissing || err != nil:
+	case target.peer.Node.Site != s.node.Site:
+		err = s.network.callUnlessDown(ctx, route{target.peer.Node.Site.Location(), target.peer, scopeNode}, func(ctx context.Context) error {
+			_, err := target.peer.Control.RebuildFragments(ctx, &pb.RebuildFragmentsRequest{
+				Chunk: missed.DescribeChunk(), Lease: uint64(missed.Stamp.Lease), FragmentByNode: map[string]uint32{target.peer.Node.Name: target.Fragment.Pack()},
+			})
+			return err
+		})
+	default:
 		err = s.rebuildFragments(ctx, missed.DescribeChunk(), missed.Stamp, []holding{target})
 	}
 	if core.GetKind(err) == core.KindChunkMissing {

@@ -4,14 +4,15 @@
 //     assembler there, waits for the link, and calls AssembleChunk.
 //  2. The writer sends each fragment to a volume of the chunk's placement group. The volume stores it, and forwards a
 //     data fragment to the assembler (fragment_service.go).
-//  3. The assembler verifies the chunk and the writer's parity, and stores the chunk in its own site (assembly.go).
+//  3. The assembler verifies the chunk, and stores the chunk in its own site (assembly.go).
 //  4. The coordinator answers once the assembler has, and the writer has reported that its stripe is durable.
 //
-// There is one attempt. SaveChunk has the retries, the other routes and the errors that callers act on.
+// The direct route (direct_route.go) has no assembler. There is one attempt. SaveChunk has the retries, the other routes and the errors that callers act on.
 
 package volume
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -51,11 +52,14 @@ func (s *server) SaveStripe(stream pb.Volume_SaveStripeServer) error {
 		return err
 	}
 	timer := time.AfterFunc(maxWindowDuration+save.getPacedDuration(), release)
-	err = save.executePlan(ctx)
+	report, err := save.executePlan(ctx)
 	timer.Stop()
 	release()
+	if err == nil && report == nil {
+		report, err = stream.Recv()
+	}
 	if err == nil {
-		err = save.receiveReport()
+		err = save.scheduleRebuilds(report)
 	}
 	if err != nil {
 		stripeSaves.WithLabelValues("failed").Inc()
@@ -75,7 +79,8 @@ type stripeSave struct {
 	length int
 
 	layout   stripe.Layout
-	location core.Location // Of the off-site copy.
+	location core.Location   // Of the off-site copy.
+	direct   *pb.DirectRoute // Nil if the copy goes through an assembler.
 }
 
 func (s *stripeSave) getCandidates() core.LocationSet {
@@ -118,12 +123,16 @@ func (s *stripeSave) waitForAdmission(ctx context.Context, isBulk bool, startTim
 		s.stripeWindow.Release(s.length)
 		return nil, err
 	}
+	grantSize := s.length
+	if s.direct = s.planDirectRoute(); s.direct != nil {
+		grantSize = s.layout.GetWidth() * s.layout.GetFragmentLength(s.length)
+	}
 	endTransfer := s.network.beginTransfer(s.location, outbound, s.length)
 	release = sync.OnceFunc(func() {
 		endTransfer()
 		s.stripeWindow.Release(s.length)
 	})
-	if err := s.network.acquireBandwidth(ctx, s.location, outbound, classDemand, core.ChunkID(s.header.GetChunk().GetId()), s.length); err != nil {
+	if err := s.network.acquireBandwidth(ctx, s.location, outbound, classDemand, core.ChunkID(s.header.GetChunk().GetId()), grantSize); err != nil {
 		release()
 		return nil, err
 	}
@@ -144,11 +153,11 @@ func (s *stripeSave) getFragmentInterval() time.Duration {
 	return duration / time.Duration(s.layout.GetRequiredCount())
 }
 
-// executePlan returns once the chunk is durable at s.location.
-func (s *stripeSave) executePlan(ctx context.Context) error {
+// executePlan returns once the chunk is durable at s.location, with the writer's report if that has shown it.
+func (s *stripeSave) executePlan(ctx context.Context) (*pb.SaveStripeRequest, error) {
 	assembler := s.network.selectAssembler(core.SiteID(s.location), s.header.GetChunk())
 	if assembler == nil {
-		return errStripeDeclined
+		return nil, errStripeDeclined
 	}
 	assembler.AssemblyBytes.Add(int64(s.length))
 	defer assembler.AssemblyBytes.Add(-int64(s.length))
@@ -157,31 +166,34 @@ func (s *stripeSave) executePlan(ctx context.Context) error {
 		LaggingVolumes:  s.network.BuildLagReport(),
 		ExcludedVolumes: s.network.ListNames(func(peer *peers.Peer) bool { return s.network.IsInactive(peer) || isFull(peer) }),
 	}
+	if s.direct != nil {
+		plan.Assembler, plan.Direct = "", s.direct
+	}
 	if err := s.stream.Send(&pb.SaveStripeResponse{Plan: plan}); err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(s.endpoint.Config().SaveTimeout)/2+s.getPacedDuration()) // A writer that runs gives up earlier.
 	defer cancel()
 	ctx, cancel = assembler.CancelOnSilence(ctx)
 	defer cancel()
+	if s.direct != nil { // The assembler only shows whether its site answers.
+		return s.waitForReport(ctx)
+	}
 	request := &pb.AssembleChunkRequest{Chunk: s.header.GetChunk(), Lease: s.header.GetLease(), AssemblyId: plan.GetAssemblyId(), Push: s.header.GetPush()}
 	_, err := assembler.Control.AssembleChunk(ctx, request)
 	if err != nil {
 		assembler.StartProbe()
 	}
-	return err
+	return nil, err
 }
 
-// receiveReport schedules the rebuilding of the fragment that the writer could not store.
-func (s *stripeSave) receiveReport() error {
-	report, err := s.stream.Recv()
-	if err != nil {
-		return err
-	}
+// scheduleRebuilds has the fragments rebuilt that the writer could not store.
+func (s *stripeSave) scheduleRebuilds(report *pb.SaveStripeRequest) error {
 	chunk := s.header.GetChunk()
-	targets, err := s.decodeTargets(chunk, report.GetMissedFragmentByNode())
-	for _, target := range targets {
+	local, localErr := s.decodeTargets(s.node.Site, chunk, report.GetMissedFragmentByNode())
+	remote, remoteErr := s.decodeTargets(core.SiteID(s.location), chunk, report.GetMissedOffSite())
+	for _, target := range slices.Concat(local, remote) {
 		s.repairs.missedFragments.addFragment(target, newInfo(chunk, store.Stamp{Lease: core.LeaseID(s.header.GetLease())}, stripe.Fragment{}))
 	}
-	return err
+	return cmp.Or(localErr, remoteErr)
 }

@@ -120,12 +120,11 @@ func sendFragment(ctx context.Context, pool *fragmentstream.Pool, header *pb.Fra
 	return <-results
 }
 
-func TestAssemblerRefusesWrongDataAndWrongParity(t *testing.T) {
+func TestAssemblerRefusesWrongData(t *testing.T) {
 	c, layout := startCodedCluster(t, 2, 6), stripe.ChooseLayout(6)
 	assembler := c.servers["lon-volume-1"].network.Find(core.SiteID(mtl), "mtl-volume-1")
 	for id, corrupt := range []func([]core.Blocks){
 		func(fragments []core.Blocks) { fragments[1].Data[5] ^= 1 },
-		func(fragments []core.Blocks) { fragments[4].Table[len(fragments[4].Table)-1] ^= 1 },
 		func([]core.Blocks) {},
 	} {
 		chunk := newTestChunk(codedSize)
@@ -139,10 +138,10 @@ func TestAssemblerRefusesWrongDataAndWrongParity(t *testing.T) {
 		}()
 		for _, index := range []int{2, 0, 2, 1} {
 			require.NoError(t, sendFragment(t.Context(), assembler.Fragments, &pb.FragmentHeader{
-				Chunk: chunk.Chunk, Fragment: layout.GetFragment(index).Pack(), Assembler: assembler.Node.Name, AssemblyId: uint64(id), StripeDigest: stripe.ComputeDigest(fragments),
+				Chunk: chunk.Chunk, Fragment: layout.GetFragment(index).Pack(), Assembler: assembler.Node.Name, AssemblyId: uint64(id),
 			}, fragments[index].Data))
 		}
-		if err := <-result; id == 2 {
+		if err := <-result; id == 1 {
 			require.NoError(t, err)
 			require.NotEmpty(t, c.listHolders(mtl, chunk))
 		} else {
@@ -160,6 +159,7 @@ func TestInvalidAndForbiddenFragmentsAreRefused(t *testing.T) {
 		pool := fragmentstream.NewPool(endpoint, c.GetNode("lon-volume-1"))
 		defer pool.Close()
 		header := &pb.FragmentHeader{Chunk: volumeclient.DescribeChunk(chunk.Chunk, 0), Lease: uint64(testLease), Fragment: layout.GetFragment(0).Pack(), Table: fragments[0].Table}
+		header.Fingerprints = layout.ComputeFingerprints(chunk.data)
 		edit(header)
 		return sendFragment(t.Context(), pool, header, data)
 	}
@@ -168,7 +168,12 @@ func TestInvalidAndForbiddenFragmentsAreRefused(t *testing.T) {
 	coretest.RequireKind(t, core.KindUnavailable, send(reader, data, keep))
 	coretest.RequireKind(t, core.KindUnavailable, send(c.NewEndpoint("mtl-mount"), data, keep))
 	coretest.RequireKind(t, core.KindUnavailable, send(mount, make([]byte, core.MaxChunkSize), keep))
-	coretest.RequireKind(t, core.KindPermission, send(c.NewEndpoint("mtl-volume-1"), data, keep))
+	remoteVolume := c.NewEndpoint("mtl-volume-1")
+	coretest.RequireKind(t, core.KindPermission, send(remoteVolume, data, keep)) // The lease is not of its site.
+	coretest.RequireKind(t, core.KindPermission, send(remoteVolume, data, func(header *pb.FragmentHeader) { header.OffSiteHolder = "mtl-volume-2" }))
+	coretest.RequireKind(t, core.KindPermission, send(mount, data, func(header *pb.FragmentHeader) { header.OffSiteHolder = "lon-volume-1" }))
+	coretest.RequireKind(t, core.KindInvalid, send(mount, data, func(header *pb.FragmentHeader) { header.SkipsStore, header.OffSiteHolder = true, "lon-volume-2" }))
+	coretest.RequireKind(t, core.KindCorrupt, send(mount, data, func(header *pb.FragmentHeader) { header.Fingerprints = nil }))
 	coretest.RequireKind(t, core.KindPermission, send(mount, data, func(header *pb.FragmentHeader) { header.Chunk.Generation = 1 }))
 	coretest.RequireKind(t, core.KindPermission, send(mount, data, func(header *pb.FragmentHeader) { header.Assembler = "lon-volume-1" }))
 	coretest.RequireKind(t, core.KindInvalid, send(mount, data, func(header *pb.FragmentHeader) { header.Lease = 0 }))

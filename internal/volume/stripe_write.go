@@ -121,7 +121,7 @@ func (s *server) sendFragment(ctx context.Context, peer *peers.Peer, fragment ch
 // chunk to the first holder of its stripe, where a later one finds its work done.
 func (s *server) RebuildFragments(ctx context.Context, request *pb.RebuildFragmentsRequest) (*pb.VolumeAcknowledgement, error) {
 	chunk := request.GetChunk()
-	targets, err := s.decodeTargets(chunk, request.GetFragmentByNode())
+	targets, err := s.decodeTargets(s.node.Site, chunk, request.GetFragmentByNode())
 	if err != nil {
 		return nil, err
 	}
@@ -140,15 +140,15 @@ func (s *server) RebuildFragments(ctx context.Context, request *pb.RebuildFragme
 	return &pb.VolumeAcknowledgement{}, err
 }
 
-func (s *server) decodeTargets(chunk *pb.Chunk, fragmentByNode map[string]uint32) (targets []holding, err error) {
+func (s *server) decodeTargets(site core.SiteID, chunk *pb.Chunk, fragmentByNode map[string]uint32) (targets []holding, err error) {
 	if err := core.ValidateChunk(chunk); err != nil {
 		return nil, err
 	}
 	for name, packed := range fragmentByNode {
 		fragment, err := stripe.ParseFragment(packed)
-		peer := s.network.Find(s.node.Site, name)
+		peer := s.network.Find(site, name)
 		if err != nil || peer == nil || len(targets) > 0 && fragment.Layout != targets[0].Fragment.Layout {
-			return nil, core.Errorf(core.KindInvalid, "got fragment %#x for %q, expected fragments of one layout for volumes of this site", packed, name)
+			return nil, core.Errorf(core.KindInvalid, "got fragment %#x for %q, expected fragments of one layout for volumes of site %d", packed, name, site)
 		}
 		targets = append(targets, holding{peer, store.Key{ID: core.ChunkID(chunk.GetId()), Fragment: fragment}})
 	}

@@ -176,7 +176,7 @@ func newAccessRules() transport.Rules {
 		pb.Volume_ReplicateBatch_FullMethodName:   {SameSite: managers},
 		pb.Volume_ReadBatch_FullMethodName:        {AnySite: volumes},
 		pb.Volume_ReadFragment_FullMethodName:     {SameSite: volumes},
-		pb.Volume_RebuildFragments_FullMethodName: {SameSite: volumes},
+		pb.Volume_RebuildFragments_FullMethodName: {AnySite: volumes},
 		pb.Volume_StoreBatch_FullMethodName:       {SameSite: volumes},
 		pb.Volume_CopyChunkOffSite_FullMethodName: {SameSite: managers},
 		pb.Volume_DeleteChunks_FullMethodName:     {SameSite: managers},

@@ -560,6 +560,7 @@ type SaveStripeRequest struct {
 	IsBulk bool                   `protobuf:"varint,2,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"` // The caller has many saves in progress, so others may overtake this one.
 	// In the second message, which follows once the stripe survives the loss of a machine: the fragment that it lacks, if any.
 	MissedFragmentByNode map[string]uint32 `protobuf:"bytes,3,rep,name=missed_fragment_by_node,json=missedFragmentByNode,proto3" json:"missed_fragment_by_node,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	MissedOffSite        map[string]uint32 `protobuf:"bytes,4,rep,name=missed_off_site,json=missedOffSite,proto3" json:"missed_off_site,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // The same for the stripe at the other site, on the direct route.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -611,6 +612,13 @@ func (x *SaveStripeRequest) GetIsBulk() bool {
 func (x *SaveStripeRequest) GetMissedFragmentByNode() map[string]uint32 {
 	if x != nil {
 		return x.MissedFragmentByNode
+	}
+	return nil
+}
+
+func (x *SaveStripeRequest) GetMissedOffSite() map[string]uint32 {
+	if x != nil {
+		return x.MissedOffSite
 	}
 	return nil
 }
@@ -684,6 +692,7 @@ type StripePlan struct {
 	IntervalNanoseconds int64                  `protobuf:"varint,4,opt,name=interval_nanoseconds,json=intervalNanoseconds,proto3" json:"interval_nanoseconds,omitempty"` // Between data fragments, so that they enter the link at its rate.
 	LaggingVolumes      []string               `protobuf:"bytes,5,rep,name=lagging_volumes,json=laggingVolumes,proto3" json:"lagging_volumes,omitempty"`                 // As in VolumeStatus.
 	ExcludedVolumes     []string               `protobuf:"bytes,6,rep,name=excluded_volumes,json=excludedVolumes,proto3" json:"excluded_volumes,omitempty"`              // Full or draining.
+	Direct              *DirectRoute           `protobuf:"bytes,7,opt,name=direct,proto3" json:"direct,omitempty"`                                                       // Instead of assembler.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -760,6 +769,74 @@ func (x *StripePlan) GetExcludedVolumes() []string {
 	return nil
 }
 
+func (x *StripePlan) GetDirect() *DirectRoute {
+	if x != nil {
+		return x.Direct
+	}
+	return nil
+}
+
+// DirectRoute has the writer choose the volumes of another site, to which all fragments are forwarded.
+type DirectRoute struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Site            uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	LaggingVolumes  []string               `protobuf:"bytes,2,rep,name=lagging_volumes,json=laggingVolumes,proto3" json:"lagging_volumes,omitempty"`
+	ExcludedVolumes []string               `protobuf:"bytes,3,rep,name=excluded_volumes,json=excludedVolumes,proto3" json:"excluded_volumes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DirectRoute) Reset() {
+	*x = DirectRoute{}
+	mi := &file_volume_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectRoute) ProtoMessage() {}
+
+func (x *DirectRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectRoute.ProtoReflect.Descriptor instead.
+func (*DirectRoute) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DirectRoute) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *DirectRoute) GetLaggingVolumes() []string {
+	if x != nil {
+		return x.LaggingVolumes
+	}
+	return nil
+}
+
+func (x *DirectRoute) GetExcludedVolumes() []string {
+	if x != nil {
+		return x.ExcludedVolumes
+	}
+	return nil
+}
+
 type AssembleChunkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chunk         *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
@@ -772,7 +849,7 @@ type AssembleChunkRequest struct {
 
 func (x *AssembleChunkRequest) Reset() {
 	*x = AssembleChunkRequest{}
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +861,7 @@ func (x *AssembleChunkRequest) String() string {
 func (*AssembleChunkRequest) ProtoMessage() {}
 
 func (x *AssembleChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +874,7 @@ func (x *AssembleChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssembleChunkRequest.ProtoReflect.Descriptor instead.
 func (*AssembleChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{9}
+	return file_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AssembleChunkRequest) GetChunk() *Chunk {
@@ -836,17 +913,19 @@ type FragmentHeader struct {
 	Chunk         *Chunk                 `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"` // Its generation and lease form the stamp of the fragment. Without it, the data is padding.
 	Lease         uint64                 `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`
 	Fragment      uint32                 `protobuf:"varint,5,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	Table         []byte                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`         // If set, the receiver stores the fragment.
+	Table         []byte                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`         // If set, the receiver stores the fragment, unless skips_store.
 	Assembler     string                 `protobuf:"bytes,7,opt,name=assembler,proto3" json:"assembler,omitempty"` // If set, the receiver delivers the fragment to this volume, which may be itself.
 	AssemblyId    uint64                 `protobuf:"fixed64,8,opt,name=assembly_id,json=assemblyId,proto3" json:"assembly_id,omitempty"`
-	StripeDigest  uint64                 `protobuf:"fixed64,9,opt,name=stripe_digest,json=stripeDigest,proto3" json:"stripe_digest,omitempty"` // With assembler: see stripe.ComputeDigest.
+	Fingerprints  []byte                 `protobuf:"bytes,10,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`                          // With table, if a client has encoded the fragment. See stripe.Layout.ComputeFingerprints.
+	OffSiteHolder string                 `protobuf:"bytes,11,opt,name=off_site_holder,json=offSiteHolder,proto3" json:"off_site_holder,omitempty"` // If set, the receiver delivers the fragment by having this volume store it.
+	SkipsStore    bool                   `protobuf:"varint,12,opt,name=skips_store,json=skipsStore,proto3" json:"skips_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FragmentHeader) Reset() {
 	*x = FragmentHeader{}
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +937,7 @@ func (x *FragmentHeader) String() string {
 func (*FragmentHeader) ProtoMessage() {}
 
 func (x *FragmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +950,7 @@ func (x *FragmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentHeader.ProtoReflect.Descriptor instead.
 func (*FragmentHeader) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{10}
+	return file_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FragmentHeader) GetRequestId() uint64 {
@@ -930,11 +1009,25 @@ func (x *FragmentHeader) GetAssemblyId() uint64 {
 	return 0
 }
 
-func (x *FragmentHeader) GetStripeDigest() uint64 {
+func (x *FragmentHeader) GetFingerprints() []byte {
 	if x != nil {
-		return x.StripeDigest
+		return x.Fingerprints
 	}
-	return 0
+	return nil
+}
+
+func (x *FragmentHeader) GetOffSiteHolder() string {
+	if x != nil {
+		return x.OffSiteHolder
+	}
+	return ""
+}
+
+func (x *FragmentHeader) GetSkipsStore() bool {
+	if x != nil {
+		return x.SkipsStore
+	}
+	return false
 }
 
 // FragmentResponse reports the storing or the delivery of a fragment. A request for both gets two.
@@ -949,7 +1042,7 @@ type FragmentResponse struct {
 
 func (x *FragmentResponse) Reset() {
 	*x = FragmentResponse{}
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1054,7 @@ func (x *FragmentResponse) String() string {
 func (*FragmentResponse) ProtoMessage() {}
 
 func (x *FragmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1067,7 @@ func (x *FragmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentResponse.ProtoReflect.Descriptor instead.
 func (*FragmentResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{11}
+	return file_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FragmentResponse) GetRequestId() uint64 {
@@ -1009,7 +1102,7 @@ type CloneChunkRequest struct {
 
 func (x *CloneChunkRequest) Reset() {
 	*x = CloneChunkRequest{}
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1114,7 @@ func (x *CloneChunkRequest) String() string {
 func (*CloneChunkRequest) ProtoMessage() {}
 
 func (x *CloneChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1127,7 @@ func (x *CloneChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneChunkRequest.ProtoReflect.Descriptor instead.
 func (*CloneChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{12}
+	return file_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CloneChunkRequest) GetSource() *Chunk {
@@ -1081,7 +1174,7 @@ type ReadChunkRequest struct {
 
 func (x *ReadChunkRequest) Reset() {
 	*x = ReadChunkRequest{}
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1186,7 @@ func (x *ReadChunkRequest) String() string {
 func (*ReadChunkRequest) ProtoMessage() {}
 
 func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1199,7 @@ func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReadChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{13}
+	return file_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadChunkRequest) GetChunk() *Chunk {
@@ -1206,7 +1299,7 @@ type ReadChunkResponse struct {
 
 func (x *ReadChunkResponse) Reset() {
 	*x = ReadChunkResponse{}
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1311,7 @@ func (x *ReadChunkResponse) String() string {
 func (*ReadChunkResponse) ProtoMessage() {}
 
 func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1324,7 @@ func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkResponse.ProtoReflect.Descriptor instead.
 func (*ReadChunkResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{14}
+	return file_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadChunkResponse) GetChecksumTable() []byte {
@@ -1275,7 +1368,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1380,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1393,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{15}
+	return file_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Referral) GetAddress() string {
@@ -1348,7 +1441,7 @@ type ConfirmChunksRequest struct {
 
 func (x *ConfirmChunksRequest) Reset() {
 	*x = ConfirmChunksRequest{}
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1453,7 @@ func (x *ConfirmChunksRequest) String() string {
 func (*ConfirmChunksRequest) ProtoMessage() {}
 
 func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1466,7 @@ func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{16}
+	return file_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmChunksRequest) GetChunks() []*Chunk {
@@ -1437,7 +1530,7 @@ type ConfirmChunksResponse struct {
 
 func (x *ConfirmChunksResponse) Reset() {
 	*x = ConfirmChunksResponse{}
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1542,7 @@ func (x *ConfirmChunksResponse) String() string {
 func (*ConfirmChunksResponse) ProtoMessage() {}
 
 func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1555,7 @@ func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{17}
+	return file_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmChunksResponse) GetLocations() []uint64 {
@@ -1505,7 +1598,7 @@ type HeldFragment struct {
 
 func (x *HeldFragment) Reset() {
 	*x = HeldFragment{}
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1610,7 @@ func (x *HeldFragment) String() string {
 func (*HeldFragment) ProtoMessage() {}
 
 func (x *HeldFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1623,7 @@ func (x *HeldFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFragment.ProtoReflect.Descriptor instead.
 func (*HeldFragment) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{18}
+	return file_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeldFragment) GetChunkIndex() uint32 {
@@ -1567,7 +1660,7 @@ type ReadFragmentRequest struct {
 
 func (x *ReadFragmentRequest) Reset() {
 	*x = ReadFragmentRequest{}
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1672,7 @@ func (x *ReadFragmentRequest) String() string {
 func (*ReadFragmentRequest) ProtoMessage() {}
 
 func (x *ReadFragmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1685,7 @@ func (x *ReadFragmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFragmentRequest.ProtoReflect.Descriptor instead.
 func (*ReadFragmentRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{19}
+	return file_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadFragmentRequest) GetChunk() *Chunk {
@@ -1641,7 +1734,7 @@ type RebuildFragmentsRequest struct {
 
 func (x *RebuildFragmentsRequest) Reset() {
 	*x = RebuildFragmentsRequest{}
-	mi := &file_volume_proto_msgTypes[20]
+	mi := &file_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1746,7 @@ func (x *RebuildFragmentsRequest) String() string {
 func (*RebuildFragmentsRequest) ProtoMessage() {}
 
 func (x *RebuildFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[20]
+	mi := &file_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1759,7 @@ func (x *RebuildFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*RebuildFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{20}
+	return file_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RebuildFragmentsRequest) GetChunk() *Chunk {
@@ -1701,7 +1794,7 @@ type DiscardChunksRequest struct {
 
 func (x *DiscardChunksRequest) Reset() {
 	*x = DiscardChunksRequest{}
-	mi := &file_volume_proto_msgTypes[21]
+	mi := &file_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1806,7 @@ func (x *DiscardChunksRequest) String() string {
 func (*DiscardChunksRequest) ProtoMessage() {}
 
 func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[21]
+	mi := &file_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1819,7 @@ func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardChunksRequest.ProtoReflect.Descriptor instead.
 func (*DiscardChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{21}
+	return file_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DiscardChunksRequest) GetLease() uint64 {
@@ -1762,7 +1855,7 @@ type ReplicateChunkRequest struct {
 
 func (x *ReplicateChunkRequest) Reset() {
 	*x = ReplicateChunkRequest{}
-	mi := &file_volume_proto_msgTypes[22]
+	mi := &file_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1867,7 @@ func (x *ReplicateChunkRequest) String() string {
 func (*ReplicateChunkRequest) ProtoMessage() {}
 
 func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[22]
+	mi := &file_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1880,7 @@ func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{22}
+	return file_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicateChunkRequest) GetChunk() *Chunk {
@@ -1828,7 +1921,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_volume_proto_msgTypes[23]
+	mi := &file_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1933,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[23]
+	mi := &file_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1946,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{23}
+	return file_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChunkBatch) GetChunks() []*Chunk {
@@ -1879,7 +1972,7 @@ type ReplicateBatchResponse struct {
 
 func (x *ReplicateBatchResponse) Reset() {
 	*x = ReplicateBatchResponse{}
-	mi := &file_volume_proto_msgTypes[24]
+	mi := &file_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1984,7 @@ func (x *ReplicateBatchResponse) String() string {
 func (*ReplicateBatchResponse) ProtoMessage() {}
 
 func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[24]
+	mi := &file_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1997,7 @@ func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{24}
+	return file_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicateBatchResponse) GetDurable() []bool {
@@ -1923,7 +2016,7 @@ type ReadBatchResponse struct {
 
 func (x *ReadBatchResponse) Reset() {
 	*x = ReadBatchResponse{}
-	mi := &file_volume_proto_msgTypes[25]
+	mi := &file_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2028,7 @@ func (x *ReadBatchResponse) String() string {
 func (*ReadBatchResponse) ProtoMessage() {}
 
 func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[25]
+	mi := &file_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2041,7 @@ func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{25}
+	return file_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadBatchResponse) GetContents() [][]byte {
@@ -1968,7 +2061,7 @@ type DeleteChunksRequest struct {
 
 func (x *DeleteChunksRequest) Reset() {
 	*x = DeleteChunksRequest{}
-	mi := &file_volume_proto_msgTypes[26]
+	mi := &file_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2073,7 @@ func (x *DeleteChunksRequest) String() string {
 func (*DeleteChunksRequest) ProtoMessage() {}
 
 func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[26]
+	mi := &file_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2086,7 @@ func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteChunksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{26}
+	return file_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeleteChunksRequest) GetTarget() DeletionTarget {
@@ -2025,7 +2118,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[27]
+	mi := &file_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2130,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[27]
+	mi := &file_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2143,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{27}
+	return file_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -2116,7 +2209,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[28]
+	mi := &file_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2221,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[28]
+	mi := &file_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2234,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{28}
+	return file_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -2186,6 +2279,50 @@ func (x *AcquireBandwidthRequest) GetRetransmittedBytes() uint64 {
 	return 0
 }
 
+type AcquireBandwidthResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsCongested   bool                   `protobuf:"varint,1,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"` // Transfers of any class are queued for the link.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquireBandwidthResponse) Reset() {
+	*x = AcquireBandwidthResponse{}
+	mi := &file_volume_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireBandwidthResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireBandwidthResponse) ProtoMessage() {}
+
+func (x *AcquireBandwidthResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireBandwidthResponse.ProtoReflect.Descriptor instead.
+func (*AcquireBandwidthResponse) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *AcquireBandwidthResponse) GetIsCongested() bool {
+	if x != nil {
+		return x.IsCongested
+	}
+	return false
+}
+
 type VolumeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WithLinks     bool                   `protobuf:"varint,1,opt,name=with_links,json=withLinks,proto3" json:"with_links,omitempty"`
@@ -2195,7 +2332,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[29]
+	mi := &file_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2344,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[29]
+	mi := &file_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2357,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{29}
+	return file_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -2263,7 +2400,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[30]
+	mi := &file_volume_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2412,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[30]
+	mi := &file_volume_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2425,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{30}
+	return file_volume_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -2476,7 +2613,7 @@ type RebalanceRecord struct {
 
 func (x *RebalanceRecord) Reset() {
 	*x = RebalanceRecord{}
-	mi := &file_volume_proto_msgTypes[31]
+	mi := &file_volume_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2625,7 @@ func (x *RebalanceRecord) String() string {
 func (*RebalanceRecord) ProtoMessage() {}
 
 func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[31]
+	mi := &file_volume_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2638,7 @@ func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRecord.ProtoReflect.Descriptor instead.
 func (*RebalanceRecord) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{31}
+	return file_volume_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RebalanceRecord) GetIncarnations() map[string]uint64 {
@@ -2525,7 +2662,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[32]
+	mi := &file_volume_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2674,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[32]
+	mi := &file_volume_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2687,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{32}
+	return file_volume_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -2618,18 +2755,22 @@ const file_volume_proto_rawDesc = "" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x01(\x04R\tlocations\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\bR\x06queued\x12/\n" +
-	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\x99\x02\n" +
+	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\xb4\x03\n" +
 	"\x11SaveStripeRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.shotfs.v1.SaveChunkRequestR\x06header\x12\x17\n" +
 	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\x12m\n" +
-	"\x17missed_fragment_by_node\x18\x03 \x03(\v26.shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntryR\x14missedFragmentByNode\x1aG\n" +
+	"\x17missed_fragment_by_node\x18\x03 \x03(\v26.shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntryR\x14missedFragmentByNode\x12W\n" +
+	"\x0fmissed_off_site\x18\x04 \x03(\v2/.shotfs.v1.SaveStripeRequest.MissedOffSiteEntryR\rmissedOffSite\x1aG\n" +
 	"\x19MissedFragmentByNodeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +
+	"\x12MissedOffSiteEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"u\n" +
 	"\x12SaveStripeResponse\x12\x16\n" +
 	"\x06queued\x18\x01 \x01(\bR\x06queued\x12)\n" +
 	"\x04plan\x18\x02 \x01(\v2\x15.shotfs.v1.StripePlanR\x04plan\x12\x1c\n" +
-	"\tlocations\x18\x03 \x01(\x04R\tlocations\"\xea\x01\n" +
+	"\tlocations\x18\x03 \x01(\x04R\tlocations\"\x9a\x02\n" +
 	"\n" +
 	"StripePlan\x12\x16\n" +
 	"\x06layout\x18\x01 \x01(\rR\x06layout\x12\x1c\n" +
@@ -2638,13 +2779,18 @@ const file_volume_proto_rawDesc = "" +
 	"assemblyId\x121\n" +
 	"\x14interval_nanoseconds\x18\x04 \x01(\x03R\x13intervalNanoseconds\x12'\n" +
 	"\x0flagging_volumes\x18\x05 \x03(\tR\x0elaggingVolumes\x12)\n" +
-	"\x10excluded_volumes\x18\x06 \x03(\tR\x0fexcludedVolumes\"\x9f\x01\n" +
+	"\x10excluded_volumes\x18\x06 \x03(\tR\x0fexcludedVolumes\x12.\n" +
+	"\x06direct\x18\a \x01(\v2\x16.shotfs.v1.DirectRouteR\x06direct\"u\n" +
+	"\vDirectRoute\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12'\n" +
+	"\x0flagging_volumes\x18\x02 \x03(\tR\x0elaggingVolumes\x12)\n" +
+	"\x10excluded_volumes\x18\x03 \x03(\tR\x0fexcludedVolumes\"\x9f\x01\n" +
 	"\x14AssembleChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1f\n" +
 	"\vassembly_id\x18\x03 \x01(\x06R\n" +
 	"assemblyId\x12(\n" +
-	"\x04push\x18\x11 \x01(\v2\x14.shotfs.v1.PushOrderR\x04push\"\xa4\x02\n" +
+	"\x04push\x18\x11 \x01(\v2\x14.shotfs.v1.PushOrderR\x04push\"\xf2\x02\n" +
 	"\x0eFragmentHeader\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2656,8 +2802,13 @@ const file_volume_proto_rawDesc = "" +
 	"\x05table\x18\x06 \x01(\fR\x05table\x12\x1c\n" +
 	"\tassembler\x18\a \x01(\tR\tassembler\x12\x1f\n" +
 	"\vassembly_id\x18\b \x01(\x06R\n" +
-	"assemblyId\x12#\n" +
-	"\rstripe_digest\x18\t \x01(\x06R\fstripeDigest\"z\n" +
+	"assemblyId\x12\"\n" +
+	"\ffingerprints\x18\n" +
+	" \x01(\fR\ffingerprints\x12&\n" +
+	"\x0foff_site_holder\x18\v \x01(\tR\roffSiteHolder\x12\x1f\n" +
+	"\vskips_store\x18\f \x01(\bR\n" +
+	"skipsStoreJ\x04\b\t\x10\n" +
+	"\"z\n" +
 	"\x10FragmentResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2762,7 +2913,9 @@ const file_volume_proto_rawDesc = "" +
 	"byte_count\x18\x03 \x01(\rR\tbyteCount\x12<\n" +
 	"\rtraffic_class\x18\x04 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\x12\x19\n" +
 	"\bchunk_id\x18\x05 \x01(\fR\achunkId\x12/\n" +
-	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
+	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"=\n" +
+	"\x18AcquireBandwidthResponse\x12!\n" +
+	"\fis_congested\x18\x01 \x01(\bR\visCongested\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
 	"with_links\x18\x01 \x01(\bR\twithLinks\"\x8f\t\n" +
@@ -2823,7 +2976,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\x85\x0e\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\x88\x0e\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12M\n" +
 	"\n" +
@@ -2851,8 +3004,8 @@ const file_volume_proto_rawDesc = "" +
 	"\rGetSetDigests\x12\x1c.shotfs.v1.SetDigestsRequest\x1a\x1d.shotfs.v1.SetDigestsResponse\x12@\n" +
 	"\tReadBatch\x12\x15.shotfs.v1.ChunkBatch\x1a\x1c.shotfs.v1.ReadBatchResponse\x12E\n" +
 	"\n" +
-	"StoreBatch\x12\x15.shotfs.v1.ChunkBatch\x1a .shotfs.v1.VolumeAcknowledgement\x12X\n" +
-	"\x10AcquireBandwidth\x12\".shotfs.v1.AcquireBandwidthRequest\x1a .shotfs.v1.VolumeAcknowledgement\x129\n" +
+	"StoreBatch\x12\x15.shotfs.v1.ChunkBatch\x1a .shotfs.v1.VolumeAcknowledgement\x12[\n" +
+	"\x10AcquireBandwidth\x12\".shotfs.v1.AcquireBandwidthRequest\x1a#.shotfs.v1.AcquireBandwidthResponse\x129\n" +
 	"\x0fPrimeConnection\x12\x12.shotfs.v1.Padding\x1a\x12.shotfs.v1.PaddingB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
@@ -2868,156 +3021,161 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_volume_proto_goTypes = []any{
-	(TrafficClass)(0),               // 0: shotfs.v1.TrafficClass
-	(VolumeScope)(0),                // 1: shotfs.v1.VolumeScope
-	(DeletionTarget)(0),             // 2: shotfs.v1.DeletionTarget
-	(*Padding)(nil),                 // 3: shotfs.v1.Padding
-	(*VolumeAcknowledgement)(nil),   // 4: shotfs.v1.VolumeAcknowledgement
-	(*SaveChunkRequest)(nil),        // 5: shotfs.v1.SaveChunkRequest
-	(*PushOrder)(nil),               // 6: shotfs.v1.PushOrder
-	(*OfferChunkRequest)(nil),       // 7: shotfs.v1.OfferChunkRequest
-	(*SaveChunkResponse)(nil),       // 8: shotfs.v1.SaveChunkResponse
-	(*SaveStripeRequest)(nil),       // 9: shotfs.v1.SaveStripeRequest
-	(*SaveStripeResponse)(nil),      // 10: shotfs.v1.SaveStripeResponse
-	(*StripePlan)(nil),              // 11: shotfs.v1.StripePlan
-	(*AssembleChunkRequest)(nil),    // 12: shotfs.v1.AssembleChunkRequest
-	(*FragmentHeader)(nil),          // 13: shotfs.v1.FragmentHeader
-	(*FragmentResponse)(nil),        // 14: shotfs.v1.FragmentResponse
-	(*CloneChunkRequest)(nil),       // 15: shotfs.v1.CloneChunkRequest
-	(*ReadChunkRequest)(nil),        // 16: shotfs.v1.ReadChunkRequest
-	(*ReadChunkResponse)(nil),       // 17: shotfs.v1.ReadChunkResponse
-	(*Referral)(nil),                // 18: shotfs.v1.Referral
-	(*ConfirmChunksRequest)(nil),    // 19: shotfs.v1.ConfirmChunksRequest
-	(*ConfirmChunksResponse)(nil),   // 20: shotfs.v1.ConfirmChunksResponse
-	(*HeldFragment)(nil),            // 21: shotfs.v1.HeldFragment
-	(*ReadFragmentRequest)(nil),     // 22: shotfs.v1.ReadFragmentRequest
-	(*RebuildFragmentsRequest)(nil), // 23: shotfs.v1.RebuildFragmentsRequest
-	(*DiscardChunksRequest)(nil),    // 24: shotfs.v1.DiscardChunksRequest
-	(*ReplicateChunkRequest)(nil),   // 25: shotfs.v1.ReplicateChunkRequest
-	(*ChunkBatch)(nil),              // 26: shotfs.v1.ChunkBatch
-	(*ReplicateBatchResponse)(nil),  // 27: shotfs.v1.ReplicateBatchResponse
-	(*ReadBatchResponse)(nil),       // 28: shotfs.v1.ReadBatchResponse
-	(*DeleteChunksRequest)(nil),     // 29: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),       // 30: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil), // 31: shotfs.v1.AcquireBandwidthRequest
-	(*VolumeStatusRequest)(nil),     // 32: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),            // 33: shotfs.v1.VolumeStatus
-	(*RebalanceRecord)(nil),         // 34: shotfs.v1.RebalanceRecord
-	(*VolumeLinkStatus)(nil),        // 35: shotfs.v1.VolumeLinkStatus
-	nil,                             // 36: shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
-	nil,                             // 37: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	nil,                             // 38: shotfs.v1.RebalanceRecord.IncarnationsEntry
-	(*Chunk)(nil),                   // 39: shotfs.v1.Chunk
-	(*Error)(nil),                   // 40: shotfs.v1.Error
-	(*ChunkStamp)(nil),              // 41: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),           // 42: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                  // 43: shotfs.v1.NodeState
-	(*StoreProgress)(nil),           // 44: shotfs.v1.StoreProgress
-	(*ReadStampRequest)(nil),        // 45: shotfs.v1.ReadStampRequest
-	(*WriteStampRequest)(nil),       // 46: shotfs.v1.WriteStampRequest
-	(*SetDigestsRequest)(nil),       // 47: shotfs.v1.SetDigestsRequest
-	(*StoreStamp)(nil),              // 48: shotfs.v1.StoreStamp
-	(*SetDigestsResponse)(nil),      // 49: shotfs.v1.SetDigestsResponse
+	(TrafficClass)(0),                // 0: shotfs.v1.TrafficClass
+	(VolumeScope)(0),                 // 1: shotfs.v1.VolumeScope
+	(DeletionTarget)(0),              // 2: shotfs.v1.DeletionTarget
+	(*Padding)(nil),                  // 3: shotfs.v1.Padding
+	(*VolumeAcknowledgement)(nil),    // 4: shotfs.v1.VolumeAcknowledgement
+	(*SaveChunkRequest)(nil),         // 5: shotfs.v1.SaveChunkRequest
+	(*PushOrder)(nil),                // 6: shotfs.v1.PushOrder
+	(*OfferChunkRequest)(nil),        // 7: shotfs.v1.OfferChunkRequest
+	(*SaveChunkResponse)(nil),        // 8: shotfs.v1.SaveChunkResponse
+	(*SaveStripeRequest)(nil),        // 9: shotfs.v1.SaveStripeRequest
+	(*SaveStripeResponse)(nil),       // 10: shotfs.v1.SaveStripeResponse
+	(*StripePlan)(nil),               // 11: shotfs.v1.StripePlan
+	(*DirectRoute)(nil),              // 12: shotfs.v1.DirectRoute
+	(*AssembleChunkRequest)(nil),     // 13: shotfs.v1.AssembleChunkRequest
+	(*FragmentHeader)(nil),           // 14: shotfs.v1.FragmentHeader
+	(*FragmentResponse)(nil),         // 15: shotfs.v1.FragmentResponse
+	(*CloneChunkRequest)(nil),        // 16: shotfs.v1.CloneChunkRequest
+	(*ReadChunkRequest)(nil),         // 17: shotfs.v1.ReadChunkRequest
+	(*ReadChunkResponse)(nil),        // 18: shotfs.v1.ReadChunkResponse
+	(*Referral)(nil),                 // 19: shotfs.v1.Referral
+	(*ConfirmChunksRequest)(nil),     // 20: shotfs.v1.ConfirmChunksRequest
+	(*ConfirmChunksResponse)(nil),    // 21: shotfs.v1.ConfirmChunksResponse
+	(*HeldFragment)(nil),             // 22: shotfs.v1.HeldFragment
+	(*ReadFragmentRequest)(nil),      // 23: shotfs.v1.ReadFragmentRequest
+	(*RebuildFragmentsRequest)(nil),  // 24: shotfs.v1.RebuildFragmentsRequest
+	(*DiscardChunksRequest)(nil),     // 25: shotfs.v1.DiscardChunksRequest
+	(*ReplicateChunkRequest)(nil),    // 26: shotfs.v1.ReplicateChunkRequest
+	(*ChunkBatch)(nil),               // 27: shotfs.v1.ChunkBatch
+	(*ReplicateBatchResponse)(nil),   // 28: shotfs.v1.ReplicateBatchResponse
+	(*ReadBatchResponse)(nil),        // 29: shotfs.v1.ReadBatchResponse
+	(*DeleteChunksRequest)(nil),      // 30: shotfs.v1.DeleteChunksRequest
+	(*StoreChunkRequest)(nil),        // 31: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil),  // 32: shotfs.v1.AcquireBandwidthRequest
+	(*AcquireBandwidthResponse)(nil), // 33: shotfs.v1.AcquireBandwidthResponse
+	(*VolumeStatusRequest)(nil),      // 34: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),             // 35: shotfs.v1.VolumeStatus
+	(*RebalanceRecord)(nil),          // 36: shotfs.v1.RebalanceRecord
+	(*VolumeLinkStatus)(nil),         // 37: shotfs.v1.VolumeLinkStatus
+	nil,                              // 38: shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	nil,                              // 39: shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
+	nil,                              // 40: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	nil,                              // 41: shotfs.v1.RebalanceRecord.IncarnationsEntry
+	(*Chunk)(nil),                    // 42: shotfs.v1.Chunk
+	(*Error)(nil),                    // 43: shotfs.v1.Error
+	(*ChunkStamp)(nil),               // 44: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),            // 45: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                   // 46: shotfs.v1.NodeState
+	(*StoreProgress)(nil),            // 47: shotfs.v1.StoreProgress
+	(*ReadStampRequest)(nil),         // 48: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),        // 49: shotfs.v1.WriteStampRequest
+	(*SetDigestsRequest)(nil),        // 50: shotfs.v1.SetDigestsRequest
+	(*StoreStamp)(nil),               // 51: shotfs.v1.StoreStamp
+	(*SetDigestsResponse)(nil),       // 52: shotfs.v1.SetDigestsResponse
 }
 var file_volume_proto_depIdxs = []int32{
-	39, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	42, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	6,  // 1: shotfs.v1.SaveChunkRequest.push:type_name -> shotfs.v1.PushOrder
 	0,  // 2: shotfs.v1.PushOrder.traffic_class:type_name -> shotfs.v1.TrafficClass
-	39, // 3: shotfs.v1.OfferChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	42, // 3: shotfs.v1.OfferChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	6,  // 4: shotfs.v1.OfferChunkRequest.order:type_name -> shotfs.v1.PushOrder
 	5,  // 5: shotfs.v1.SaveStripeRequest.header:type_name -> shotfs.v1.SaveChunkRequest
-	36, // 6: shotfs.v1.SaveStripeRequest.missed_fragment_by_node:type_name -> shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
-	11, // 7: shotfs.v1.SaveStripeResponse.plan:type_name -> shotfs.v1.StripePlan
-	39, // 8: shotfs.v1.AssembleChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	6,  // 9: shotfs.v1.AssembleChunkRequest.push:type_name -> shotfs.v1.PushOrder
-	39, // 10: shotfs.v1.FragmentHeader.chunk:type_name -> shotfs.v1.Chunk
-	40, // 11: shotfs.v1.FragmentResponse.error:type_name -> shotfs.v1.Error
-	39, // 12: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
-	5,  // 13: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
-	1,  // 14: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	39, // 15: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 16: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	1,  // 17: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	18, // 18: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	39, // 19: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 20: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	41, // 21: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
-	21, // 22: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
-	41, // 23: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
-	39, // 24: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 25: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	39, // 26: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
-	37, // 27: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	39, // 28: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 29: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	39, // 30: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 31: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	39, // 32: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
-	0,  // 33: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
-	2,  // 34: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	42, // 35: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	39, // 36: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	1,  // 37: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	6,  // 38: shotfs.v1.StoreChunkRequest.push:type_name -> shotfs.v1.PushOrder
-	0,  // 39: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	43, // 40: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	35, // 41: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	34, // 42: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
-	44, // 43: shotfs.v1.VolumeStatus.store_progress:type_name -> shotfs.v1.StoreProgress
-	38, // 44: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
-	5,  // 45: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	9,  // 46: shotfs.v1.Volume.SaveStripe:input_type -> shotfs.v1.SaveStripeRequest
-	15, // 47: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
-	16, // 48: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	19, // 49: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	24, // 50: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	32, // 51: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	25, // 52: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	26, // 53: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	5,  // 54: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
-	29, // 55: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	45, // 56: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	46, // 57: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	30, // 58: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	12, // 59: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
-	7,  // 60: shotfs.v1.Volume.OfferChunk:input_type -> shotfs.v1.OfferChunkRequest
-	22, // 61: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
-	23, // 62: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
-	47, // 63: shotfs.v1.Volume.GetSetDigests:input_type -> shotfs.v1.SetDigestsRequest
-	26, // 64: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	26, // 65: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	31, // 66: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 67: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	8,  // 68: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	10, // 69: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
-	8,  // 70: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
-	17, // 71: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	20, // 72: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 73: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	33, // 74: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 75: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	27, // 76: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	8,  // 77: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
-	4,  // 78: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	48, // 79: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
-	4,  // 80: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 81: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 82: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 83: shotfs.v1.Volume.OfferChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	17, // 84: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
-	4,  // 85: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
-	49, // 86: shotfs.v1.Volume.GetSetDigests:output_type -> shotfs.v1.SetDigestsResponse
-	28, // 87: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 88: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 89: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 90: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	68, // [68:91] is the sub-list for method output_type
-	45, // [45:68] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	38, // 6: shotfs.v1.SaveStripeRequest.missed_fragment_by_node:type_name -> shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	39, // 7: shotfs.v1.SaveStripeRequest.missed_off_site:type_name -> shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
+	11, // 8: shotfs.v1.SaveStripeResponse.plan:type_name -> shotfs.v1.StripePlan
+	12, // 9: shotfs.v1.StripePlan.direct:type_name -> shotfs.v1.DirectRoute
+	42, // 10: shotfs.v1.AssembleChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	6,  // 11: shotfs.v1.AssembleChunkRequest.push:type_name -> shotfs.v1.PushOrder
+	42, // 12: shotfs.v1.FragmentHeader.chunk:type_name -> shotfs.v1.Chunk
+	43, // 13: shotfs.v1.FragmentResponse.error:type_name -> shotfs.v1.Error
+	42, // 14: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
+	5,  // 15: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
+	1,  // 16: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	42, // 17: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 18: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	1,  // 19: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	19, // 20: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
+	42, // 21: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 22: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	44, // 23: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	22, // 24: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
+	44, // 25: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
+	42, // 26: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 27: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	42, // 28: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
+	40, // 29: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	42, // 30: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 31: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	42, // 32: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 33: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	42, // 34: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	0,  // 35: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
+	2,  // 36: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
+	45, // 37: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	42, // 38: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	1,  // 39: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	6,  // 40: shotfs.v1.StoreChunkRequest.push:type_name -> shotfs.v1.PushOrder
+	0,  // 41: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	46, // 42: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	37, // 43: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	36, // 44: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
+	47, // 45: shotfs.v1.VolumeStatus.store_progress:type_name -> shotfs.v1.StoreProgress
+	41, // 46: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
+	5,  // 47: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	9,  // 48: shotfs.v1.Volume.SaveStripe:input_type -> shotfs.v1.SaveStripeRequest
+	16, // 49: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
+	17, // 50: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	20, // 51: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	25, // 52: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	34, // 53: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	26, // 54: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	27, // 55: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
+	5,  // 56: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
+	30, // 57: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	48, // 58: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	49, // 59: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	31, // 60: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	13, // 61: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
+	7,  // 62: shotfs.v1.Volume.OfferChunk:input_type -> shotfs.v1.OfferChunkRequest
+	23, // 63: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
+	24, // 64: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
+	50, // 65: shotfs.v1.Volume.GetSetDigests:input_type -> shotfs.v1.SetDigestsRequest
+	27, // 66: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	27, // 67: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	32, // 68: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 69: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	8,  // 70: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	10, // 71: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
+	8,  // 72: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
+	18, // 73: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	21, // 74: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 75: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	35, // 76: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 77: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	28, // 78: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	8,  // 79: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
+	4,  // 80: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	51, // 81: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 82: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 83: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 84: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 85: shotfs.v1.Volume.OfferChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	18, // 86: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
+	4,  // 87: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
+	52, // 88: shotfs.v1.Volume.GetSetDigests:output_type -> shotfs.v1.SetDigestsResponse
+	29, // 89: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 90: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	33, // 91: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.AcquireBandwidthResponse
+	3,  // 92: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	70, // [70:93] is the sub-list for method output_type
+	47, // [47:70] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }
@@ -3028,14 +3186,14 @@ func file_volume_proto_init() {
 	file_common_proto_init()
 	file_maintenance_proto_init()
 	file_stamp_proto_init()
-	file_volume_proto_msgTypes[30].OneofWrappers = []any{}
+	file_volume_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

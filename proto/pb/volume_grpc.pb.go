@@ -93,7 +93,7 @@ type VolumeClient interface {
 	// StoreBatch stores the inline_data of each chunk on the receiver, stamped with its generation.
 	StoreBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// AcquireBandwidth returns when the caller may put the bytes on the link.
-	AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
+	AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*AcquireBandwidthResponse, error)
 	// PrimeConnection returns as much padding as it gets, up to 2 MiB, which opens TCP's windows in both directions.
 	PrimeConnection(ctx context.Context, in *Padding, opts ...grpc.CallOption) (*Padding, error)
 }
@@ -343,9 +343,9 @@ func (c *volumeClient) StoreBatch(ctx context.Context, in *ChunkBatch, opts ...g
 	return out, nil
 }
 
-func (c *volumeClient) AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error) {
+func (c *volumeClient) AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*AcquireBandwidthResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(VolumeAcknowledgement)
+	out := new(AcquireBandwidthResponse)
 	err := c.cc.Invoke(ctx, Volume_AcquireBandwidth_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -410,7 +410,7 @@ type VolumeServer interface {
 	// StoreBatch stores the inline_data of each chunk on the receiver, stamped with its generation.
 	StoreBatch(context.Context, *ChunkBatch) (*VolumeAcknowledgement, error)
 	// AcquireBandwidth returns when the caller may put the bytes on the link.
-	AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*VolumeAcknowledgement, error)
+	AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*AcquireBandwidthResponse, error)
 	// PrimeConnection returns as much padding as it gets, up to 2 MiB, which opens TCP's windows in both directions.
 	PrimeConnection(context.Context, *Padding) (*Padding, error)
 	mustEmbedUnimplementedVolumeServer()
@@ -486,7 +486,7 @@ func (UnimplementedVolumeServer) ReadBatch(context.Context, *ChunkBatch) (*ReadB
 func (UnimplementedVolumeServer) StoreBatch(context.Context, *ChunkBatch) (*VolumeAcknowledgement, error) {
 	return nil, status.Error(codes.Unimplemented, "method StoreBatch not implemented")
 }
-func (UnimplementedVolumeServer) AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*VolumeAcknowledgement, error) {
+func (UnimplementedVolumeServer) AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*AcquireBandwidthResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcquireBandwidth not implemented")
 }
 func (UnimplementedVolumeServer) PrimeConnection(context.Context, *Padding) (*Padding, error) {

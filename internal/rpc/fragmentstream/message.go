@@ -27,7 +27,7 @@ type Step uint8
 const (
 	// StepStore ends once the fragment is durable at the receiver.
 	StepStore Step = 1 << iota
-	// StepDeliver ends once the fragment is in the memory of its assembler. Padding is delivered to the receiver.
+	// StepDeliver ends once the fragment is in the memory of its assembler, or durable at its off-site holder. Padding is delivered to the receiver.
 	StepDeliver
 )
 
@@ -37,11 +37,16 @@ type ReportFunction func(Step, error)
 // stepSet is a union of Steps.
 type stepSet uint8
 
+// IsStored reports whether header asks for StepStore.
+func IsStored(header *pb.FragmentHeader) bool {
+	return len(header.GetTable()) > 0 && !header.GetSkipsStore()
+}
+
 func getSteps(header *pb.FragmentHeader) (steps stepSet) {
-	if len(header.GetTable()) > 0 {
+	if IsStored(header) {
 		steps |= stepSet(StepStore)
 	}
-	if header.GetAssembler() != "" || steps == 0 {
+	if header.GetAssembler() != "" || header.GetOffSiteHolder() != "" || steps == 0 {
 		steps |= stepSet(StepDeliver)
 	}
 	return steps

@@ -32,9 +32,9 @@ func (r Request) Refuse(err error) { getSteps(r.Header).reportFailure(r.Report, 
 
 // Handler serves the requests of streams.
 type Handler interface {
-	// ReserveMemory waits until the byteCount bytes of a request from caller may be received. The server
+	// ReserveMemory waits until the data of a request from caller may be received. The server
 	// calls onReceived once they have arrived or failed to, and release after HandleFragment has returned.
-	ReserveMemory(ctx context.Context, caller transport.Identity, byteCount int) (onReceived, release func(), err error)
+	ReserveMemory(ctx context.Context, caller transport.Identity, header *pb.FragmentHeader) (onReceived, release func(), err error)
 	// HandleFragment runs in its own goroutine. It must report each step, but may return before that.
 	HandleFragment(Request)
 }
@@ -58,7 +58,7 @@ func Serve(ctx context.Context, connection *transport.RawConnection, handler Han
 
 func receiveRequest(ctx context.Context, connection *transport.RawConnection, header *pb.FragmentHeader, handler Handler) error {
 	caller := connection.GetPeerIdentity()
-	onReceived, release, err := handler.ReserveMemory(ctx, caller, int(header.GetDataLength()))
+	onReceived, release, err := handler.ReserveMemory(ctx, caller, header)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 // queueingHandler passes requests to the test.
 type queueingHandler chan Request
 
-func (queueingHandler) ReserveMemory(context.Context, transport.Identity, int) (onReceived, release func(), err error) {
+func (queueingHandler) ReserveMemory(context.Context, transport.Identity, *pb.FragmentHeader) (onReceived, release func(), err error) {
 	return func() {}, func() {}, nil
 }
 

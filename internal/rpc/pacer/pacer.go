@@ -21,6 +21,8 @@ const (
 	maxBurst = 5 * time.Millisecond
 	// maxTimerDelay is the lateness of its timer that a backlogged link may make up for.
 	maxTimerDelay = 25 * time.Millisecond
+	// congestionDelay exceeds the queue of the few frames that arrive together on a link with spare capacity.
+	congestionDelay = 50 * time.Millisecond
 	// Each lost byte takes the time of lossPenalty bytes, up to maxLossPause at once. Random loss
 	// of 0.1% costs 0.8% of the rate; a path that carries half of the bandwidth drops about 10%.
 	lossPenalty  = 8
@@ -86,6 +88,21 @@ func (p *Pacer) Acquire(ctx context.Context, class pb.TrafficClass, chunkID core
 	p.grantWaiters()
 	p.mutex.Unlock()
 	return p.waitForGrant(ctx, w)
+}
+
+// IsCongested reports whether the link needs more than congestionDelay for the granted and the waiting bytes.
+func (p *Pacer) IsCongested() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	spareBytes := (congestionDelay - max(time.Until(p.idleTime), 0)).Seconds() * p.getBandwidth() * BulkShare
+	for class := range p.classes {
+		for _, w := range p.classes[class].waiters {
+			if spareBytes -= float64(w.byteCount); spareBytes < 0 {
+				return true
+			}
+		}
+	}
+	return spareBytes < 0
 }
 
 // waitForGrant fails only if w has not been granted, and then removes it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // A delivery is late after twice the duration of the median one and minDeliveryLateness, which lets TCP repair a loss.
@@ -102,4 +103,23 @@ func (t *deliveryTracker) takeDueIndexes() (dueIndexes []int, nextDelay time.Dur
 		}
 	}
 	return dueIndexes, nextDelay, nil
+}
+
+// assemblerRoute is the offSiteRoute on which one volume of the other site receives the data fragments.
+type assemblerRoute struct {
+	upload     *stripeUpload
+	deliveries *deliveryTracker
+}
+
+func (r assemblerRoute) beginForward(index int, header *pb.FragmentHeader) func(error) {
+	report := r.deliveries.beginDelivery(index)
+	if report != nil {
+		header.Assembler, header.AssemblyId = r.upload.plan.GetAssembler(), r.upload.plan.GetAssemblyId()
+	}
+	return report
+}
+
+func (r assemblerRoute) waitForCopy(ctx context.Context) (map[string]uint32, error) {
+	_, err := r.deliveries.waitForResult(ctx, r.upload.finished, func(index int) { r.upload.repeatForward(ctx, index) })
+	return nil, err
 }

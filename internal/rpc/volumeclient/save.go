@@ -75,8 +75,8 @@ func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSe
 	c.refreshLagReport(ctx)
 	var sendCount atomic.Int64
 	if c.canSendStripe(request) {
-		if locations, err := c.saveStripe(ctx, request, isBulk, &sendCount); err == nil || core.GetKind(err) == core.KindCorrupt {
-			return locations, err
+		if locations, err := c.saveStripe(ctx, request, isBulk, &sendCount); err == nil {
+			return locations, nil
 		}
 	}
 	return c.saveWhole(ctx, request, &sendCount)

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/fragmentstream"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
@@ -23,14 +25,22 @@ const (
 	stripeTimeoutDivisor = 3
 )
 
-// canSendStripe is false for a chunk without an off-site copy, because only its assembler checks the writer's parity.
+// offSiteRoute brings the fragments of one stripe to the other site, through the volumes that store them in this one.
+type offSiteRoute interface {
+	// beginForward adds a target to header, and returns the function that takes the result.
+	// It returns nil if the other site does not need the fragment at index.
+	beginForward(index int, header *pb.FragmentHeader) (report func(error))
+	// waitForCopy returns once the chunk is durable there. missedByNode is as in waitForStripe.
+	waitForCopy(ctx context.Context) (missedByNode map[string]uint32, err error)
+}
+
 func (c *Client) canSendStripe(request SaveRequest) bool {
 	return request.MayReplaceID && !request.SiteOnly && len(request.Data) >= stripe.MinChunkLength &&
 		c.clusterVersion.Load() >= core.ClusterVersion5 && c.GetSiteLayout().IsCoded()
 }
 
 // saveStripe is the writer's part of the protocol in internal/volume/stripe_save.go. It makes one attempt, and increments
-// sendCount if that sends data. After KindCorrupt, volumes may have wrong fragments under the chunk's ID, so it must not be saved again.
+// sendCount if that sends data.
 func (c *Client) saveStripe(ctx context.Context, request SaveRequest, isBulk bool, sendCount *atomic.Int64) (core.LocationSet, error) {
 	startTime := time.Now()
 	id := c.directory.NewPlacer(c.directory.IsInactive).DrawChunkID(c.GetSiteLayout())
@@ -62,7 +72,6 @@ func (c *Client) saveStripe(ctx context.Context, request SaveRequest, isBulk boo
 	if err != nil {
 		RecordSaveStep("failed", startTime)
 		slog.Debug("the save of a stripe has failed", "chunk", id.String(), "error", err)
-		err = cmp.Or(upload.checkEncoding(request.Data), err)
 	}
 	return locations, err
 }
@@ -75,10 +84,12 @@ type stripeUpload struct {
 	coordinator *peers.Peer
 	stream      pb.Volume_SaveStripeClient
 
-	layout     stripe.Layout
-	fragments  []core.Blocks
-	digest     uint64
-	deliveries *deliveryTracker
+	layout       stripe.Layout
+	fragments    []core.Blocks
+	fingerprints []byte
+	route        offSiteRoute
+	finished     chan core.LocationSet // Closed once the coordinator has sent locations.
+	locations    core.LocationSet
 }
 
 func (u *stripeUpload) getPacedDuration() time.Duration {
@@ -90,19 +101,10 @@ func (u *stripeUpload) encodeChunk(data []byte) error {
 	if err != nil || !first.IsCoded() {
 		return core.Errorf(core.KindInternal, "the plan has layout %#x, expected that of a stripe", u.plan.GetLayout())
 	}
-	u.layout = first.Layout
+	// The fingerprints precede the table, so a byte that changes at any time fails one of the volumes' two checks.
+	u.layout, u.fingerprints = first.Layout, first.ComputeFingerprints(data)
 	u.fragments, err = u.layout.Encode(u.header.GetChunk(), core.Blocks{Table: core.ComputeChecksumTable(data), Data: data})
-	u.digest, u.deliveries = stripe.ComputeDigest(u.fragments), newDeliveryTracker(u.layout.GetRequiredCount())
 	return err
-}
-
-// checkEncoding stands in for the assembler's check, because the fragments of a failed attempt stay in the stripe.
-func (u *stripeUpload) checkEncoding(data []byte) error {
-	sentDigest := u.digest
-	if err := u.encodeChunk(data); err != nil || u.digest == sentDigest {
-		return err
-	}
-	return core.Errorf(core.KindCorrupt, "two encodings of chunk %x differ: test this machine's memory", u.header.GetChunk().GetId())
 }
 
 // sendChunk returns once the chunk is durable at both locations. Its transfers end with ctx.
@@ -115,26 +117,38 @@ func (u *stripeUpload) sendChunk(ctx context.Context, data []byte) (core.Locatio
 	defer u.fragments[len(u.fragments)-1].Buffer.Release()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	finished := make(chan core.LocationSet, 1)
+	u.finished = make(chan core.LocationSet)
 	go func() {
 		if response, err := u.stream.Recv(); err != nil {
 			cancel(err)
 		} else {
-			finished <- core.LocationSet(response.GetLocations())
+			u.locations = core.LocationSet(response.GetLocations())
+			close(u.finished)
 		}
 	}()
-	missed, err := u.storeFragments(ctx)
-	if err != nil {
+	if err := u.storeCopies(ctx, startTime); err != nil {
 		return 0, cmp.Or(context.Cause(ctx), err)
 	}
-	defer RecordSaveStep("off_site", RecordSaveStep("in_site", startTime))
-	_ = u.stream.Send(&pb.SaveStripeRequest{MissedFragmentByNode: missed}) // Recv reports a failure.
-	// The coordinator reaches the assembler, so it is the best volume to forward what another has not.
-	return u.deliveries.waitForResult(ctx, finished, func(index int) { u.sendFragment(ctx, u.coordinator, index, nil) })
+	select {
+	case <-u.finished:
+		return u.locations, nil
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
 }
 
-// storeFragments returns once the stripe survives the loss of a machine. missedByNode has the fragment that it may still lack.
-func (u *stripeUpload) storeFragments(ctx context.Context) (missedByNode map[string]uint32, err error) {
+// storeCopies stores the stripe in this site and the copy at the other, and sends the report to the coordinator.
+func (u *stripeUpload) storeCopies(ctx context.Context, startTime time.Time) (err error) {
+	isDirect, report := u.plan.GetDirect() != nil, &pb.SaveStripeRequest{}
+	copies, ctx := errgroup.WithContext(ctx)
+	step := "assembled_copy"
+	u.route = assemblerRoute{u, newDeliveryTracker(u.layout.GetRequiredCount())}
+	if isDirect {
+		step = "direct_copy"
+		if u.route, err = u.startDirectRoute(ctx); err != nil {
+			return err
+		}
+	}
 	directory := u.client.directory
 	u.client.adoptLagReport(u.plan.GetLaggingVolumes())
 	placer := directory.NewPlacer(func(peer *peers.Peer) bool {
@@ -142,8 +156,30 @@ func (u *stripeUpload) storeFragments(ctx context.Context) (missedByNode map[str
 	})
 	writer := stripewriter.New(ctx, placer.SelectGroup(u.header.GetChunk().GetId(), u.layout), directory.GetStoreTolerance(), u.sendFragment)
 	if err := writer.StartSending(ctx, time.Duration(u.plan.GetIntervalNanoseconds())); err != nil {
-		return nil, err
+		return err
 	}
+	copies.Go(func() (err error) {
+		defer RecordSaveStep("site_copy", startTime)
+		if report.MissedFragmentByNode, err = u.waitForStripe(ctx, writer); err == nil && !isDirect {
+			_ = u.stream.Send(report) // Recv reports a failure.
+		}
+		return err
+	})
+	var missedOffSite map[string]uint32
+	copies.Go(func() (err error) {
+		defer RecordSaveStep(step, startTime)
+		missedOffSite, err = u.route.waitForCopy(ctx)
+		return err
+	})
+	if err = copies.Wait(); err == nil && isDirect {
+		report.MissedOffSite = missedOffSite
+		_ = u.stream.Send(report)
+	}
+	return err
+}
+
+// waitForStripe returns once the stripe of writer survives the loss of a machine. missedByNode has the fragment that it may still lack.
+func (u *stripeUpload) waitForStripe(ctx context.Context, writer *stripewriter.Writer) (missedByNode map[string]uint32, err error) {
 	if err := writer.WaitForFragments(ctx, u.layout.GetRequiredCount()+1); err != nil {
 		return nil, err
 	}
@@ -157,16 +193,19 @@ func (u *stripeUpload) storeFragments(ctx context.Context) (missedByNode map[str
 	return missedByNode, nil
 }
 
-// sendFragment has peer store the fragment at index unless onStored is nil, and forward it if the assembler lacks it.
+// repeatForward sends the fragment at index through the coordinator, which is known to reach the other site.
+func (u *stripeUpload) repeatForward(ctx context.Context, index int) {
+	u.sendFragment(ctx, u.coordinator, index, nil)
+}
+
+// sendFragment has peer store the fragment at index unless onStored is nil, and forward it if the other site lacks it.
 func (u *stripeUpload) sendFragment(ctx context.Context, peer *peers.Peer, index int, onStored func(error)) {
-	header := &pb.FragmentHeader{Chunk: u.header.GetChunk(), Lease: u.header.GetLease(), Fragment: u.layout.GetFragment(index).Pack()}
-	if onStored != nil {
-		header.Table = u.fragments[index].Table
+	header := &pb.FragmentHeader{
+		Chunk: u.header.GetChunk(), Lease: u.header.GetLease(), Fragment: u.layout.GetFragment(index).Pack(),
+		Table: u.fragments[index].Table, Fingerprints: u.fingerprints, SkipsStore: onStored == nil,
 	}
-	onDelivered := u.deliveries.beginDelivery(index)
-	if onDelivered != nil {
-		header.Assembler, header.AssemblyId, header.StripeDigest = u.plan.GetAssembler(), u.plan.GetAssemblyId(), u.digest
-	} else if onStored == nil {
+	onDelivered := u.route.beginForward(index, header)
+	if onDelivered == nil && onStored == nil {
 		return
 	}
 	peer.Fragments.Send(ctx, header, u.fragments[index], func(step fragmentstream.Step, err error) {

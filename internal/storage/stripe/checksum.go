@@ -52,13 +52,3 @@ func (f Fragment) Verify(chunk *pb.Chunk, blocks core.Blocks, offset, length int
 	}
 	return checksums[len(chunkTable):].VerifyBlocks(offset, blocks.Data)
 }
-
-// ComputeDigest returns a checksum of a result of Encode. Whoever encodes the same chunk again
-// can thereby tell whether another encoder's fragments, which verify against their own tables, are right.
-func ComputeDigest(fragments []core.Blocks) uint64 {
-	hash := xxhash.New()
-	for _, fragment := range fragments {
-		_, _ = hash.Write(fragment.Table) // It never fails.
-	}
-	return hash.Sum64()
-}

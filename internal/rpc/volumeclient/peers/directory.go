@@ -34,6 +34,9 @@ type Peer struct {
 func (p *Peer) GetStatus() *pb.VolumeStatus { return p.status.Load() }
 
 func (p *Peer) closeConnections() {
+	if p.Control == nil { // It is relayed.
+		return
+	}
 	p.Bulk.closeConnections()
 	p.Fragments.Close()
 }
@@ -41,16 +44,18 @@ func (p *Peer) closeConnections() {
 // Directory has a Peer for each configured volume, and follows changes of the
 // configuration. It is safe for concurrent use.
 type Directory struct {
-	endpoint *transport.Endpoint
-	site     core.SiteID
+	endpoint  *transport.Endpoint
+	site      core.SiteID
+	isRelayed bool // See GetRelayedDirectory.
 
 	clusterVersion  atomic.Uint32
 	probeTolerances [core.MaxSiteID + 1]Tolerance
 	storeTolerance  Tolerance
 
-	mutex       sync.Mutex
-	sites       map[core.SiteID]siteVolumes
-	stateByNode map[string]pb.NodeState
+	mutex         sync.Mutex
+	sites         map[core.SiteID]siteVolumes
+	stateByNode   map[string]pb.NodeState
+	relayedBySite map[core.SiteID]*Directory
 }
 
 type siteVolumes struct {
@@ -60,7 +65,7 @@ type siteVolumes struct {
 
 // NewDirectory returns a Directory whose own site is site. It does no I/O.
 func NewDirectory(endpoint *transport.Endpoint, site core.SiteID) *Directory {
-	return &Directory{endpoint: endpoint, site: site, sites: map[core.SiteID]siteVolumes{}}
+	return &Directory{endpoint: endpoint, site: site, sites: map[core.SiteID]siteVolumes{}, relayedBySite: map[core.SiteID]*Directory{}}
 }
 
 // GetStoreTolerance returns the Tolerance for the fragments that this process stores.
@@ -162,6 +167,9 @@ func (d *Directory) loadPeers(site core.SiteID) []*Peer {
 }
 
 func (d *Directory) newPeer(node config.Node) (*Peer, error) {
+	if d.isRelayed {
+		return &Peer{Node: node, Monitor: NewMonitor("volume "+node.Name, 0, nil)}, nil
+	}
 	connection, err := d.endpoint.GetConnection(node)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // Two late answers in a row make a peer lag, and so do a quarter of its answers in the long run.
@@ -93,8 +94,13 @@ func AvoidLagging(volumes []*Peer) []*Peer {
 }
 
 // ListNames returns the names of the volumes of the directory's own site that satisfy condition.
-func (d *Directory) ListNames(condition func(*Peer) bool) (names []string) {
-	for _, peer := range d.List(d.site) {
+func (d *Directory) ListNames(condition func(*Peer) bool) []string {
+	return d.ListSiteNames(d.site, func(peer *Peer) bool { return d.GetState(peer) != pb.NodeState_NODE_STATE_REMOVED && condition(peer) })
+}
+
+// ListSiteNames returns the names of the configured volumes of site that satisfy condition, removed ones included.
+func (d *Directory) ListSiteNames(site core.SiteID, condition func(*Peer) bool) (names []string) {
+	for _, peer := range d.loadPeers(site) {
 		if condition(peer) {
 			names = append(names, peer.Node.Name)
 		}

@@ -75,7 +75,7 @@ type Monitor struct {
 	marginTime   time.Time // When margin was last raised.
 }
 
-// NewMonitor returns a Monitor that calls probe. roundTrip is a first estimate, or zero.
+// NewMonitor returns a Monitor that calls probe, unless that is nil. roundTrip is a first estimate, or zero.
 func NewMonitor(name string, roundTrip time.Duration, probe func(context.Context) error) *Monitor {
 	return &Monitor{name: name, probe: probe, getReadCount: func() uint64 { return 0 }, roundTrip: roundTrip, probeTolerance: &Tolerance{}}
 }
@@ -84,7 +84,7 @@ func NewMonitor(name string, roundTrip time.Duration, probe func(context.Context
 func (m *Monitor) StartProbe() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.isProbing || time.Since(m.probeTime) < hedgeInterval {
+	if m.probe == nil || m.isProbing || time.Since(m.probeTime) < hedgeInterval {
 		return
 	}
 	m.isProbing, m.probeTime = true, time.Now()
