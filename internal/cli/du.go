@@ -35,7 +35,7 @@ func runDiskUsage(command *cobra.Command, client siteClient, path string) error 
 	if err != nil {
 		return err
 	}
-	survey, err := runSurvey(command, client, &pb.SurveyRequest{Inode: inode, WithDeleted: true})
+	survey, err := runSurvey(command, client, &pb.SurveyRequest{Inode: inode, WithDeleted: true, TotalsOnly: true})
 	if err != nil {
 		return err
 	}

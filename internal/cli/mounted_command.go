@@ -28,6 +28,7 @@ import (
 // directory at its path. Those with checksOwnAccess also judge earlier permissions.
 var accessByMountedCommand = map[string]uint32{
 	"where": unix.F_OK, "du": listAccess, "prefetch": listAccess, "wait": listAccess, "watch": listAccess,
+	"quota show": listAccess, "quota purge": listAccess,
 	"versions": checksOwnAccess, "restore": checksOwnAccess,
 }
 
@@ -48,10 +49,11 @@ func getMountedCommand(ctx context.Context) *mount.Command {
 
 // forwardToMount returns err unless it is errNoKey and the mount can run command instead.
 func forwardToMount(command *cobra.Command, located *mountcontrol.Path, err error) error {
-	if _, isServed := accessByMountedCommand[command.Name()]; !isServed || !errors.Is(err, errNoKey) {
+	name := strings.TrimPrefix(command.CommandPath(), command.Root().Name()+" ")
+	if _, isServed := accessByMountedCommand[name]; !isServed || !errors.Is(err, errNoKey) {
 		return err
 	}
-	arguments := []string{command.Name()}
+	arguments := []string{name}
 	command.Flags().Visit(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
 	exitCode, err := located.RunCommand(command.Context(), arguments, command.OutOrStdout(), command.ErrOrStderr())
 	if err == nil && exitCode != console.ExitSuccess {
@@ -67,7 +69,7 @@ func runMountedCommand(ctx context.Context, mounted *mount.Command) int {
 		fmt.Fprintln(mounted.Stderr, console.EscapeText("shotfs: "+err.Error()))
 		return console.ExitFailure
 	}
-	return Run(ctx, append(mounted.Arguments, mounted.Path), mounted.Stdout, mounted.Stderr)
+	return Run(ctx, slices.Concat(strings.Fields(mounted.Arguments[0]), mounted.Arguments[1:], []string{mounted.Path}), mounted.Stdout, mounted.Stderr)
 }
 
 func authorizeMountedCommand(ctx context.Context, mounted *mount.Command) error {

@@ -85,6 +85,7 @@ type Client struct {
 	nameLocks    nameLockTable
 	nameChanges  nameChangeTable
 	reservations reservationTable
+	headrooms    headroomTable
 	locks        lockTable
 	sequences    sequenceTable
 	upcoming     upcomingTable

@@ -330,6 +330,9 @@ func (f *File) applyCountedChange(ctx context.Context, change content.Change) er
 	if err == nil {
 		err = f.applyTrackedChange(ctx, change)
 	}
+	if err == nil {
+		err = f.checkWriteQuotas(ctx, len(change.Data))
+	}
 	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge && len(change.Data) == 0 {
 		return err
 	}

@@ -121,6 +121,9 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 	if err := c.checkNewPathResidency(ctx, options.Path); err != nil {
 		return nil, err
 	}
+	if err := c.checkCreationQuotas(ctx, link); err != nil {
+		return nil, err
+	}
 	id, err := c.allocateInode(ctx)
 	if err != nil {
 		return nil, err

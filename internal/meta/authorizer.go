@@ -47,6 +47,18 @@ func (a authorizer) checkInodes(inodes ...uint64) error {
 	return nil
 }
 
+// checkChargedInode requires that the subtree is charged for inode. A deleted inode follows its directory, and a hard-linked one its newest name.
+func (a authorizer) checkChargedInode(inode uint64) error {
+	if a.identity.Subtree == "" {
+		return nil
+	}
+	presentPath, err := a.view.GetPresentPath(core.InodeID(inode))
+	if err == nil && !a.isInSubtree(presentPath) {
+		return a.newSubtreeError()
+	}
+	return err
+}
+
 // checkTraversal requires the entry name of inode, or inode itself if name is
 // empty, to be in the subtree or one of its ancestors.
 func (a authorizer) checkTraversal(inode uint64, name []byte) error {
@@ -73,6 +85,10 @@ func (a authorizer) checkQuery(query *pb.Query) error {
 		return a.checkInodes(request.ListDeleted.GetDirectory())
 	case *pb.Query_ListVersions:
 		return a.checkInodes(request.ListVersions)
+	case *pb.Query_GetUsage:
+		return a.checkChargedInode(request.GetUsage)
+	case *pb.Query_ListRetained:
+		return a.checkChargedInode(request.ListRetained.GetDirectory())
 	case *pb.Query_GetPaths:
 		return a.checkInodes(request.GetPaths)
 	default:
@@ -98,6 +114,11 @@ func (a authorizer) checkMutation(mutation *pb.Mutation, operation operationInfo
 	}
 	for _, lease := range otherLeases { // These may have ended.
 		if err := a.checkLease(core.LeaseID(lease)); err != nil && core.GetKind(err) != core.KindLeaseEnded {
+			return err
+		}
+	}
+	for _, version := range mutation.GetPurgeVersions().GetVersions() {
+		if err := a.checkChargedInode(version.GetInode()); err != nil && !core.IsNotFound(err) {
 			return err
 		}
 	}

@@ -79,6 +79,10 @@ func classifyOperation(mutation *pb.Mutation) (operationClass, []uint64) {
 			return classWrite, []uint64{operation.SetLock.GetInode()}
 		}
 		return classRead, []uint64{operation.SetLock.GetInode()}
+	case *pb.Mutation_PurgeVersions:
+		return classWrite, nil // checkMutation checks its inodes, which may be deleted or expired.
+	case *pb.Mutation_SetQuota:
+		return classAdministrative, nil
 	case *pb.Mutation_Flush, *pb.Mutation_GrantLease, *pb.Mutation_EndLease:
 		return classRead, nil
 	case *pb.Mutation_ApplyPolicy, *pb.Mutation_SetOwner, *pb.Mutation_SetNodeState, *pb.Mutation_AddSite, *pb.Mutation_RetireSite, *pb.Mutation_BeginOfflineMode:

@@ -52,6 +52,12 @@ func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
 		return e.listSnapshotsWithin(request.SnapshotsWithin)
 	case *pb.Query_SnapshotUsage:
 		return e.getSnapshotUsage(request.SnapshotUsage)
+	case *pb.Query_GetUsage:
+		usage, err := e.view.GetUsage(core.InodeID(request.GetUsage))
+		return &pb.Answer{Usage: usage}, err
+	case *pb.Query_ListRetained:
+		page, err := e.view.ListRetained(request.ListRetained)
+		return &pb.Answer{Retained: page}, err
 	case *pb.Query_GetPaths:
 		return e.listPaths(request.GetPaths)
 	case *pb.Query_Resolve:

@@ -97,6 +97,7 @@ func (s *server) runServer(ctx context.Context) error {
 		func() { s.group.RunWhileLeader(ctx, s.stamps.RunAsLeader) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainLeases) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainClusterVersion) },
+		func() { s.group.RunWhileLeader(ctx, s.maintainOverdueCharges) },
 		func() { s.group.RunWhileLeader(ctx, s.placement.RunAsLeader) },
 		func() { s.group.RunWhileLeader(ctx, s.backlog.RunAsLeader) },
 	} {

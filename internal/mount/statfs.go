@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
@@ -22,11 +23,34 @@ type capacityCache struct {
 	totalBytes, availableBytes uint64
 }
 
-// StatFs reports the usable space of this site's reachable volumes.
+// StatFs reports the usable space of this site's reachable volumes, or the quotas of the node's tree.
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	if proc.IsThreadOf(proc.Self, header.Pid) {
 		return fuse.OK // fanotify_mark needs no figures, and a write waits for it.
 	}
+	*out = fs.getSiteCapacity()
+	if n := fs.getNode(header.NodeId); n != nil {
+		applyQuotas(out, fs.client.ListLimitedTrees(fs.ctx, n.inode))
+	}
+	return fuse.OK
+}
+
+// applyQuotas reports, for bytes and for files, the limit that has the least room. No more is available than the site has.
+func applyQuotas(out *fuse.StatfsOut, trees []*pb.TreeUsage) {
+	freeBytes, freeFiles := core.GetHeadroom(trees...)
+	for _, tree := range trees {
+		byteCount, fileCount := core.GetHeadroom(tree)
+		if limit := tree.GetQuota().GetByteLimit(); limit != 0 && byteCount == freeBytes {
+			out.Blocks, out.Bfree = (limit+statfsBlockSize-1)/statfsBlockSize, uint64(freeBytes)/statfsBlockSize
+			out.Bavail = min(out.Bavail, out.Bfree)
+		}
+		if limit := tree.GetQuota().GetFileLimit(); limit != 0 && fileCount == freeFiles {
+			out.Files, out.Ffree = limit, uint64(freeFiles)
+		}
+	}
+}
+
+func (fs *fileSystem) getSiteCapacity() fuse.StatfsOut {
 	capacity := &fs.capacity
 	capacity.mutex.Lock()
 	defer capacity.mutex.Unlock()
@@ -39,7 +63,7 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		}
 		capacity.updateTime = time.Now()
 	}
-	*out = fuse.StatfsOut{
+	return fuse.StatfsOut{
 		Blocks:  capacity.totalBytes / statfsBlockSize,
 		Bfree:   capacity.availableBytes / statfsBlockSize,
 		Bavail:  capacity.availableBytes / statfsBlockSize,
@@ -49,5 +73,4 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		Frsize:  statfsBlockSize,
 		NameLen: core.MaxNameLength,
 	}
-	return fuse.OK
 }

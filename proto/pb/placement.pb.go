@@ -382,6 +382,7 @@ type SurveyRequest struct {
 	// a changed rule can match, and evaluates them under the candidate.
 	PolicySource  []byte `protobuf:"bytes,2,opt,name=policy_source,json=policySource,proto3,oneof" json:"policy_source,omitempty"`
 	WithDeleted   bool   `protobuf:"varint,3,opt,name=with_deleted,json=withDeleted,proto3" json:"with_deleted,omitempty"` // Include deleted files, at the cost of a scan of all retained versions.
+	TotalsOnly    bool   `protobuf:"varint,90,opt,name=totals_only,json=totalsOnly,proto3" json:"totals_only,omitempty"`   // The caller needs only total, unprotected, and current and retained of each location, which may spare the scan.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +434,13 @@ func (x *SurveyRequest) GetPolicySource() []byte {
 func (x *SurveyRequest) GetWithDeleted() bool {
 	if x != nil {
 		return x.WithDeleted
+	}
+	return false
+}
+
+func (x *SurveyRequest) GetTotalsOnly() bool {
+	if x != nil {
+		return x.TotalsOnly
 	}
 	return false
 }
@@ -1829,11 +1837,13 @@ const file_placement_proto_rawDesc = "" +
 	"\aproblem\x18\f \x01(\tR\aproblem\x1aB\n" +
 	"\x14BytesByLocationEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x01\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12(\n" +
 	"\rpolicy_source\x18\x02 \x01(\fH\x00R\fpolicySource\x88\x01\x01\x12!\n" +
-	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeletedB\x10\n" +
+	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeleted\x12\x1f\n" +
+	"\vtotals_only\x18Z \x01(\bR\n" +
+	"totalsOnlyB\x10\n" +
 	"\x0e_policy_source\"\xfc\x04\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fpolicy_revision\x18\x01 \x01(\x04R\x0epolicyRevision\x12*\n" +

@@ -1301,8 +1301,8 @@ type Effect struct {
 	//	*Effect_RetireSite
 	//	*Effect_SetPrefetchPins
 	//	*Effect_SetHolder
-	//	*Effect_SetExcludedSites
 	//	*Effect_SetStaging
+	//	*Effect_SetExcludedSites
 	//	*Effect_SettleDeparture
 	//	*Effect_SetQuota
 	//	*Effect_RaiseSaveHorizon
@@ -1593,19 +1593,19 @@ func (x *Effect) GetSetHolder() *HolderEffect {
 	return nil
 }
 
-func (x *Effect) GetSetExcludedSites() *ExcludedSites {
+func (x *Effect) GetSetStaging() *StagingEffect {
 	if x != nil {
-		if x, ok := x.Change.(*Effect_SetExcludedSites); ok {
-			return x.SetExcludedSites
+		if x, ok := x.Change.(*Effect_SetStaging); ok {
+			return x.SetStaging
 		}
 	}
 	return nil
 }
 
-func (x *Effect) GetSetStaging() *StagingEffect {
+func (x *Effect) GetSetExcludedSites() *ExcludedSites {
 	if x != nil {
-		if x, ok := x.Change.(*Effect_SetStaging); ok {
-			return x.SetStaging
+		if x, ok := x.Change.(*Effect_SetExcludedSites); ok {
+			return x.SetExcludedSites
 		}
 	}
 	return nil
@@ -1769,12 +1769,12 @@ type Effect_SetHolder struct {
 	SetHolder *HolderEffect `protobuf:"bytes,42,opt,name=set_holder,json=setHolder,proto3,oneof"`
 }
 
-type Effect_SetExcludedSites struct {
-	SetExcludedSites *ExcludedSites `protobuf:"bytes,120,opt,name=set_excluded_sites,json=setExcludedSites,proto3,oneof"`
-}
-
 type Effect_SetStaging struct {
 	SetStaging *StagingEffect `protobuf:"bytes,110,opt,name=set_staging,json=setStaging,proto3,oneof"`
+}
+
+type Effect_SetExcludedSites struct {
+	SetExcludedSites *ExcludedSites `protobuf:"bytes,120,opt,name=set_excluded_sites,json=setExcludedSites,proto3,oneof"`
 }
 
 type Effect_SettleDeparture struct {
@@ -1845,9 +1845,9 @@ func (*Effect_SetPrefetchPins) isEffect_Change() {}
 
 func (*Effect_SetHolder) isEffect_Change() {}
 
-func (*Effect_SetExcludedSites) isEffect_Change() {}
-
 func (*Effect_SetStaging) isEffect_Change() {}
+
+func (*Effect_SetExcludedSites) isEffect_Change() {}
 
 func (*Effect_SettleDeparture) isEffect_Change() {}
 
@@ -2819,10 +2819,10 @@ const file_record_proto_rawDesc = "" +
 	"retireSite\x12H\n" +
 	"\x11set_prefetch_pins\x18\x1b \x01(\v2\x1a.shotfs.v1.SetPrefetchPinsH\x00R\x0fsetPrefetchPins\x128\n" +
 	"\n" +
-	"set_holder\x18* \x01(\v2\x17.shotfs.v1.HolderEffectH\x00R\tsetHolder\x12H\n" +
-	"\x12set_excluded_sites\x18x \x01(\v2\x18.shotfs.v1.ExcludedSitesH\x00R\x10setExcludedSites\x12;\n" +
+	"set_holder\x18* \x01(\v2\x17.shotfs.v1.HolderEffectH\x00R\tsetHolder\x12;\n" +
 	"\vset_staging\x18n \x01(\v2\x18.shotfs.v1.StagingEffectH\x00R\n" +
-	"setStaging\x12A\n" +
+	"setStaging\x12H\n" +
+	"\x12set_excluded_sites\x18x \x01(\v2\x18.shotfs.v1.ExcludedSitesH\x00R\x10setExcludedSites\x12A\n" +
 	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12/\n" +
 	"\tset_quota\x18Z \x01(\v2\x10.shotfs.v1.QuotaH\x00R\bsetQuota\x12.\n" +
 	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizon\x127\n" +
@@ -3022,8 +3022,8 @@ var file_record_proto_depIdxs = []int32{
 	30, // 47: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
 	45, // 48: shotfs.v1.Effect.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
 	22, // 49: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
-	31, // 50: shotfs.v1.Effect.set_excluded_sites:type_name -> shotfs.v1.ExcludedSites
-	16, // 51: shotfs.v1.Effect.set_staging:type_name -> shotfs.v1.StagingEffect
+	16, // 50: shotfs.v1.Effect.set_staging:type_name -> shotfs.v1.StagingEffect
+	31, // 51: shotfs.v1.Effect.set_excluded_sites:type_name -> shotfs.v1.ExcludedSites
 	23, // 52: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
 	46, // 53: shotfs.v1.Effect.set_quota:type_name -> shotfs.v1.Quota
 	47, // 54: shotfs.v1.Effect.snapshot:type_name -> shotfs.v1.SnapshotEffect
@@ -3106,8 +3106,8 @@ func file_record_proto_init() {
 		(*Effect_RetireSite)(nil),
 		(*Effect_SetPrefetchPins)(nil),
 		(*Effect_SetHolder)(nil),
-		(*Effect_SetExcludedSites)(nil),
 		(*Effect_SetStaging)(nil),
+		(*Effect_SetExcludedSites)(nil),
 		(*Effect_SettleDeparture)(nil),
 		(*Effect_SetQuota)(nil),
 		(*Effect_RaiseSaveHorizon)(nil),

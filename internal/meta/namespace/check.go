@@ -30,7 +30,7 @@ func (v *View) ComputeStateHash(ctx context.Context) ([sha256.Size]byte, error) 
 }
 
 // CheckInvariants returns KindCorrupt for the first key that contradicts another. It checks
-// that the directories form one tree, the link counts, the extents, and each index
+// that the directories form one tree, the link counts, the extents, the totals, and each index
 // in both directions. It reads the whole namespace, with memory for one file at a time.
 func (v *View) CheckInvariants(ctx context.Context) error {
 	for key, value := range v.scanRange(tableInode.makeKey(), endConvergentTables.makeKey()) {
@@ -42,7 +42,7 @@ func (v *View) CheckInvariants(ctx context.Context) error {
 			return core.Errorf(core.KindCorrupt, "namespace key %x: %w", key, violation)
 		}
 	}
-	return v.err
+	return v.checkUsage(ctx)
 }
 
 func checkInvariant(holds bool, invariant string) error {

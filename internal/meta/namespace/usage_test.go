@@ -137,7 +137,7 @@ func TestCheckInvariantsDetectsEachMissingTotal(t *testing.T) {
 	for id := range s.listStoredTotals() {
 		batch := s.db.NewIndexedBatch()
 		require.NoError(t, batch.Delete(tableUsage.makeKey(id), nil))
-		require.Error(t, NewView(batch).checkUsage(t.Context()), "without the totals of directory %d", id)
+		require.Error(t, NewView(batch).CheckInvariants(t.Context()), "without the totals of directory %d", id)
 		require.NoError(t, batch.Close())
 	}
 }

@@ -120,7 +120,10 @@ func (s server) SurveyTree(request *pb.SurveyRequest, stream grpc.ServerStreamin
 	if err != nil {
 		return err
 	}
-	survey, err := r.surveyTree(ctx, request, 0, throttleProgress(stream))
+	survey, err := s.findTotals(r, request)
+	if survey == nil && err == nil {
+		survey, err = r.surveyTree(ctx, request, 0, throttleProgress(stream))
+	}
 	if err != nil {
 		return err
 	}
