@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	deletionPageSize = 1024
+	deletionPageSize = core.MaxListCount
 	deletionTimeout  = 2 * time.Minute
 )
 
@@ -37,12 +37,13 @@ func (c *Collector) drainDeletions(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	consumers := map[string]*consumer{}
+	consumers, tail := map[string]*consumer{}, &queueTail{readPage: c.readDeletions}
 	return repeatPass(ctx, func(ctx context.Context) error {
 		queue, names, err := c.readQueue()
 		if err != nil {
 			return err
 		}
+		tail.setBounds(queue.TrimmedSequence, queue.LastSequence)
 		queuedDeletions.Set(float64(queue.LastSequence - queue.TrimmedSequence))
 		progress := &pb.AcknowledgeDeletions{Cursors: map[string]uint64{}, TrimThrough: queue.LastSequence}
 		for _, name := range names {
@@ -53,7 +54,7 @@ func (c *Collector) drainDeletions(ctx context.Context) error {
 			target := consumers[name]
 			cursor := target.cursor.Load()
 			if cursor < queue.LastSequence && target.isRunning.CompareAndSwap(false, true) {
-				running.Go(func() { c.runConsumer(ctx, target) })
+				running.Go(func() { c.runConsumer(ctx, tail, target) })
 			}
 			progress.TrimThrough = min(progress.TrimThrough, cursor)
 			if cursor > queue.Cursors[name] {
@@ -87,23 +88,27 @@ func (c *Collector) readQueue() (queue namespace.DeletionQueue, names []string, 
 }
 
 // runConsumer advances target to the end of the queue, or to its first failure.
-func (c *Collector) runConsumer(ctx context.Context, target *consumer) {
+func (c *Collector) runConsumer(ctx context.Context, tail *queueTail, target *consumer) {
 	defer target.isRunning.Store(false)
 	for hasMore := true; hasMore; {
 		var err error
-		hasMore, err = c.deletePage(ctx, target)
+		hasMore, err = c.deletePage(ctx, tail, target)
 		if err != nil && ctx.Err() == nil {
 			target.logLimit.Do(func() { slog.Warn("cannot delete chunks; it will be retried", "target", target.name, "error", err) })
 		}
 	}
 }
 
-func (c *Collector) deletePage(ctx context.Context, target *consumer) (hasMore bool, err error) {
-	var page []namespace.Deletion
-	err = c.options.View(func(view *namespace.View) (err error) {
-		page, err = view.ListDeletions(target.cursor.Load(), deletionPageSize)
-		return err
+func (c *Collector) readDeletions(afterSequence uint64) ([]namespace.Deletion, error) {
+	return namespace.ReadView(c.options.View, func(view *namespace.View) ([]namespace.Deletion, error) {
+		return view.ListDeletions(afterSequence, deletionPageSize)
 	})
+}
+
+// deletePage sends each deletion to every volume, because any may cache the chunk, or have a fragment as a spare
+// or under an earlier configuration. A volume passes only those of its own copies to the goroutine that commits saves.
+func (c *Collector) deletePage(ctx context.Context, tail *queueTail, target *consumer) (hasMore bool, err error) {
+	page, err := tail.getPage(target.cursor.Load())
 	if err != nil || len(page) == 0 {
 		return false, err
 	}
@@ -125,7 +130,7 @@ func (c *Collector) deletePage(ctx context.Context, target *consumer) (hasMore b
 		return false, err
 	}
 	target.cursor.Store(page[len(page)-1].Sequence)
-	return len(page) == deletionPageSize, nil
+	return true, nil
 }
 
 var (

@@ -24,6 +24,7 @@ type Bucket struct {
 	client        *minio.Core
 	httpTransport *versionDetector
 	breakers      [operationCount]breaker
+	throttles     [operationCount]throttle
 	// refusesDeletion is set once the service has refused to delete a temporary copy, as under Object Lock.
 	refusesDeletion atomic.Bool
 	temporaryCopies sync.Map // A set of TemporaryCopy.

@@ -167,7 +167,15 @@ const ShardCount = 256
 // ListChunks yields the chunks of the shards from firstShard up to but excluding endShard,
 // including those that a delete marker hides. It holds one page in memory. An error ends the sequence.
 func (b *Bucket) ListChunks(ctx context.Context, firstShard, endShard int) iter.Seq2[ObjectKey, error] {
+	return b.ListChunksAfter(ctx, firstShard, endShard, nil)
+}
+
+// ListChunksAfter is ListChunks that continues a listing after one of its keys, unless that is nil.
+func (b *Bucket) ListChunksAfter(ctx context.Context, firstShard, endShard int, after *ObjectKey) iter.Seq2[ObjectKey, error] {
 	options := minio.ListObjectsOptions{Prefix: keyPrefix, StartAfter: fmt.Sprintf("%s%02x", keyPrefix, firstShard), WithVersions: true}
+	if after != nil {
+		options.StartAfter = after.String()
+	}
 	return func(yield func(ObjectKey, error) bool) {
 		var previousName string
 		for version, err := range b.listEntries(ctx, options) {

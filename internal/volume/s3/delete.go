@@ -10,14 +10,70 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
+const (
+	// deletionBatchSize is the number of keys in one multi-object delete. S3 allows 1,000, but deletes them partly in turn.
+	deletionBatchSize = 250
+	// maxConcurrentBatchDeletions keeps one call within the 3,500 deletions a second of one S3 partition, at 600 ms a request.
+	maxConcurrentBatchDeletions = 8
+)
+
 // DeleteObjects removes objects with all their versions. Absent ones are skipped.
 func (b *Bucket) DeleteObjects(ctx context.Context, keys []string) error {
+	if len(keys) > 2 && !b.httpTransport.isVersioned.Load() {
+		// The response to a single deletion shows whether the bucket keeps versions.
+		err := b.deleteObject(ctx, keys[0])
+		if keys = keys[1:]; err == nil && !b.httpTransport.isVersioned.Load() {
+			keys, err = b.deleteInBatches(ctx, keys)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(MaxConcurrentRequests)
 	for _, key := range keys {
 		requests.Go(func() error { return b.deleteObject(ctx, key) })
 	}
 	return requests.Wait()
+}
+
+// deleteInBatches returns the keys that multi-object deletes have left, as at a service without them. It fails only for a transient cause.
+func (b *Bucket) deleteInBatches(ctx context.Context, keys []string) ([]string, error) {
+	batches := slices.Collect(slices.Chunk(keys, deletionBatchSize))
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(maxConcurrentBatchDeletions)
+	for index := range batches {
+		requests.Go(func() error {
+			return b.sendRequest(ctx, operationDelete, batches[index][0], func() (err error) {
+				batches[index], err = b.deleteBatch(ctx, batches[index])
+				return err
+			})
+		})
+	}
+	err := requests.Wait()
+	return slices.Concat(batches...), err
+}
+
+// deleteBatch is one attempt of deleteInBatches. A key counts as deleted only if the response says so, and has no delete marker for it.
+func (b *Bucket) deleteBatch(ctx context.Context, keys []string) (remaining []string, transientErr error) {
+	objects := make([]minio.ObjectInfo, len(keys))
+	for index, key := range keys {
+		objects[index].Key = key
+	}
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
+	if err != nil {
+		return keys, err
+	}
+	isDeleted := map[string]bool{}
+	for result := range results {
+		isDeleted[result.ObjectName] = result.Err == nil && !result.DeleteMarker
+		// The error of one key has a code and no status.
+		if response := minio.ToErrorResponse(result.Err); result.Err != nil && classifyResponse(response) == core.KindUnavailable &&
+			(response.StatusCode != 0 || response.Code == "" || kindByCode[response.Code] == core.KindUnavailable) {
+			transientErr = result.Err
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return isDeleted[key] }), transientErr
 }
 
 func (b *Bucket) deleteObject(ctx context.Context, key string) error {

@@ -67,6 +67,9 @@ func (b *Bucket) sendRequest(ctx context.Context, kind operation, key string, at
 	}
 	startTime := time.Now()
 	for failureCount := 0; ; failureCount++ {
+		if err := b.throttles[kind].waitForTurn(ctx); err != nil {
+			return err
+		}
 		cause := attempt()
 		if cause != nil && ctx.Err() != nil {
 			return ctx.Err()
@@ -75,6 +78,7 @@ func (b *Bucket) sendRequest(ctx context.Context, kind operation, key string, at
 		if cause != nil {
 			result = strconv.Itoa(status)
 		}
+		b.throttles[kind].recordResponse(isThrottled(minio.ToErrorResponse(cause)))
 		sentRequests.WithLabelValues(operationNames[kind], result).Inc()
 		err, isStalled := b.convertError(kind, cause), errors.Is(cause, errStalled)
 		if core.GetKind(err) != core.KindUnavailable || failureCount+1 == attemptCount || isStalled && time.Since(startTime) >= 2*stallTimeout {
