@@ -37,12 +37,17 @@ type ChunkID [16]byte
 
 // NewChunkID returns 32 bits of time, in units of 64 ms, followed by 96 random bits. Chunks that
 // were saved together are then adjacent in every index, which turns the random reads and
-// compactions of placement and sweeps into nearly sequential ones. Nothing interprets the time.
+// compactions of placement and sweeps into nearly sequential ones. No result depends on the time.
 func NewChunkID() ChunkID {
 	var id ChunkID
-	binary.BigEndian.PutUint32(id[:], uint32(time.Now().UnixMilli()/64))
+	copy(id[:], GetChunkIDPrefix(time.Now()))
 	_, _ = rand.Read(id[4:]) // crypto/rand.Read never returns an error.
 	return id
+}
+
+// GetChunkIDPrefix returns the first bytes of the IDs that are drawn at drawTime. They repeat after 8.7 years.
+func GetChunkIDPrefix(drawTime time.Time) []byte {
+	return binary.BigEndian.AppendUint32(make([]byte, 0, placementGroupOffset), uint32(drawTime.UnixMilli()/64))
 }
 
 // PlacementGroup is one of 65,536 classes of chunks. From cluster version 5, a site stores all chunks of one on the same volumes.

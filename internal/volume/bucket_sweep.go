@@ -79,20 +79,40 @@ func (s *server) getBucketShards() (firstShard, endShard int) {
 	return index * s3.ShardCount / len(volumes), (index + 1) * s3.ShardCount / len(volumes)
 }
 
-// sweepBucket deletes the orphaned objects of this volume's shards.
+// bucketSweepCursor is the position of a sweep that has failed.
+type bucketSweepCursor struct {
+	firstShard, endShard int
+	residencyRevision    uint64
+	after                *s3.ObjectKey // The last object that it has checked, or nil.
+}
+
+// sweepBucket deletes the orphaned objects of this volume's shards. It resumes after an error, unless they or the residency rules have changed.
 func (s *server) sweepBucket(ctx context.Context) error {
+	start, cursor := bucketSweepCursor{residencyRevision: s.network.siteState.Load().GetPolicy().GetResidencyRevision()}, &s.sweeps.bucket
+	if start.firstShard, start.endShard = s.getBucketShards(); start != (bucketSweepCursor{cursor.firstShard, cursor.endShard, cursor.residencyRevision, nil}) {
+		*cursor = start
+	}
 	var keys []s3.ObjectKey
-	firstShard, endShard := s.getBucketShards()
-	for key, err := range s.network.bucket.ListChunks(ctx, firstShard, endShard) {
-		if err == nil && len(keys) == sweepBatchSize {
-			keys, err = nil, s.collectObjects(ctx, keys)
+	collectKeys := func() error {
+		err := s.collectObjects(ctx, keys)
+		if err == nil && len(keys) > 0 {
+			cursor.after, keys = new(keys[len(keys)-1]), nil
 		}
-		if err != nil {
-			return err
+		return err
+	}
+	for key, err := range s.network.bucket.ListChunksAfter(ctx, cursor.firstShard, cursor.endShard, cursor.after) {
+		if err != nil || len(keys) == sweepBatchSize {
+			if err := cmp.Or(collectKeys(), err); err != nil {
+				return err
+			}
 		}
 		keys = append(keys, key)
 	}
-	return s.collectObjects(ctx, keys)
+	if err := collectKeys(); err != nil {
+		return err
+	}
+	cursor.after = nil
+	return nil
 }
 
 func encodeObjectStamp(key s3.ObjectKey, lease core.LeaseID) *pb.ChunkStamp {

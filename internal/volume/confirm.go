@@ -253,12 +253,16 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 }
 
 func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, request *pb.ConfirmChunksRequest, progress *core.Progress) error {
-	if request.GetChecksumInBucket() && chunk.GetLength() >= volumeclient.MinBucketChecksumSize {
+	mayDownload := request.GetVerify() // A relay may not.
+	if request.GetChecksumInBucket() && (chunk.GetLength() >= volumeclient.MinBucketChecksumSize || !mayDownload) {
 		if isVerified, err := s.network.bucket.VerifyChunk(ctx, chunk, s.node.Site, progress); isVerified || err != nil {
 			return err
 		}
 	}
-	if request.GetChecksumInBucket() && request.GetVerify() {
+	if request.GetChecksumInBucket() && !mayDownload {
+		return core.Errorf(core.KindUnavailable, "the bucket has not checksummed object %v, and a relay does not download it", s3.GetObjectKey(chunk))
+	}
+	if request.GetChecksumInBucket() {
 		return s.verifyObject(ctx, chunk, classDemand) // A save waits.
 	}
 	if err := s.network.bucket.CheckChunk(ctx, chunk); err != nil || !request.GetVerify() {

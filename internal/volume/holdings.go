@@ -3,10 +3,12 @@ package volume
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
@@ -28,6 +30,11 @@ type holdings map[holding]store.Stamp
 func (h holdings) hasCovering(target holding, stamp store.Stamp) bool {
 	heldStamp, isHeld := h[target]
 	return isHeld && heldStamp.Covers(stamp)
+}
+
+// hasSender reports whether one of volumes that is not down has the copy that target needs, and so will send it.
+func (h holdings) hasSender(volumes []*peers.Peer, target holding, stamp store.Stamp) bool {
+	return slices.ContainsFunc(volumes, func(peer *peers.Peer) bool { return h.hasCovering(holding{peer, target.Key}, stamp) && !peer.IsDown() })
 }
 
 // decodeHoldings returns the copies of chunks in peer's response to a request with scopeNode.
@@ -62,11 +69,22 @@ func decodeFragments(response *pb.ConfirmChunksResponse) map[*pb.HeldFragment]st
 // queryHoldings returns peer's copies of chunks: with verify, those that it could read. It returns none if peer does not answer.
 func queryHoldings(ctx context.Context, peer *peers.Peer, verify bool, chunks ...*pb.Chunk) holdings {
 	request := &pb.ConfirmChunksRequest{Chunks: chunks, Scope: scopeNode, Verify: verify, IncludeGarbage: !verify}
-	response, err := confirmOnSibling(ctx, peer, request)
-	for core.GetKind(err) == core.KindCanceled && !peer.IsDown() && core.Sleep(ctx, queryRetryPause) == nil {
-		response, err = confirmOnSibling(ctx, peer, request) // Moves that saturate its link make a peer late.
-	}
+	response, _ := callUntilDown(ctx, peer, func(ctx context.Context) (*pb.ConfirmChunksResponse, error) {
+		return volumeclient.ConfirmChunks(ctx, peer.Control, request)
+	})
 	return decodeHoldings(peer, chunks, response)
+}
+
+// callUntilDown cancels call when peer falls silent, and repeats it unless peer is down. Moves that saturate its link make a peer late.
+func callUntilDown[Response any](ctx context.Context, peer *peers.Peer, call func(context.Context) (Response, error)) (Response, error) {
+	for {
+		callContext, cancel := peer.CancelOnSilence(ctx)
+		response, err := call(callContext)
+		cancel()
+		if core.GetKind(err) != core.KindCanceled || peer.IsDown() || core.Sleep(ctx, queryRetryPause) != nil {
+			return response, err
+		}
+	}
 }
 
 // queryAllHoldings asks the volumes concurrently. With skipsSilent it does not wait for a silent one until that is down.

@@ -23,20 +23,32 @@ const (
 	sweepRetryPause  = 2 * time.Second
 
 	maxRefusedSweepPause = 5 * time.Minute
+	// maxResumptionPause bounds the pause before a pass that skips what its predecessor has done.
+	maxResumptionPause = time.Minute
 )
 
 // repeatPass calls runPass at the start, whenever getSiteFingerprint changes, and periodically.
 // With movesCopies, runPass exchanges copies with the same pass of the site's other volumes.
 func (s *server) repeatPass(ctx context.Context, task string, movesCopies bool, runPass func(context.Context) error) {
+	s.repeatPassOnChange(ctx, task, movesCopies, s.getSiteFingerprint, runPass)
+}
+
+// repeatPassOnChange is repeatPass for any fingerprint.
+func (s *server) repeatPassOnChange(ctx context.Context, task string, movesCopies bool, getFingerprint func() uint64, runPass func(context.Context) error) {
 	schedule := passSchedule{movesCopies: movesCopies}
 	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
-		start, fingerprint, moveCount := time.Now(), s.getSiteFingerprint(), s.moveCount.Load()
-		if s.network.siteState.Load() == nil || !schedule.isDue(fingerprint) {
+		start, fingerprint, moveCount := time.Now(), getFingerprint(), s.moveCount.Load()
+		if s.network.siteState.Load() == nil || !schedule.isDue(fingerprint) || movesCopies && s.isBusy() && schedule.mayWait(fingerprint) {
 			return
 		}
 		err := runPass(ctx)
-		reportPass(ctx, task, err)
+		if !errors.Is(err, errSiteChanged) {
+			reportPass(ctx, task, err)
+		}
 		duration := time.Since(start)
+		if movesCopies && s.disk.store.HasGroupIndex() && (err != nil || s.moveCount.Load() != moveCount) {
+			duration = min(duration, maxResumptionPause)
+		}
 		if movesCopies && err == nil {
 			// Time that the pass spent waiting for other volumes is no cost, and a surplus copy may arrive during the pause.
 			duration = min(duration, time.Duration(s.disk.store.GetUsage().ChunkCount)*(time.Second/balancedScanRate))
@@ -55,6 +67,11 @@ type passSchedule struct {
 
 func (p *passSchedule) isDue(fingerprint uint64) bool {
 	return fingerprint != p.fingerprint || !time.Now().Before(p.nextTime)
+}
+
+// mayWait reports whether the pass that is due is only a periodic one, and not yet overdue.
+func (p *passSchedule) mayWait(fingerprint uint64) bool {
+	return fingerprint == p.fingerprint && !p.hasFailed && time.Since(p.nextTime) < maxPassDelay
 }
 
 // recordPass schedules the successor of a pass that has just ended with err.
@@ -82,11 +99,16 @@ func reportPass(ctx context.Context, task string, err error) {
 	}
 }
 
-// getSiteFingerprint changes with a residency rule, a node's state or layout, the set of sites or volumes,
+// getPolicyFingerprint changes with a residency rule and with the set of sites.
+func (s *server) getPolicyFingerprint() uint64 {
+	return xxhash.Sum64String(fmt.Sprint(s.network.siteState.Load().GetPolicy().GetResidencyRevision(), s.network.getRemoteLocations()))
+}
+
+// getSiteFingerprint changes with a node's state or layout, the set of volumes,
 // and when a volume restarts, which may be with another disk, or is considered lost.
 func (s *server) getSiteFingerprint() uint64 {
 	hash, state := xxhash.New(), s.network.siteState.Load()
-	fmt.Fprintln(hash, state.GetPolicy().GetResidencyRevision(), state.GetNodeStates(), s.network.getRemoteLocations(), s.getSaveLayout(core.MaxChunkSize), s.network.UsesGroups())
+	fmt.Fprintln(hash, state.GetNodeStates(), s.disk.store.HasGroupIndex(), s.getSaveLayout(core.MaxChunkSize), s.network.UsesGroups())
 	for _, peer := range s.network.List(s.node.Site) {
 		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.GetStatus().GetStripeLayout(), peer.GetStatus().GetUsesPlacementGroups(), peer.IsDown(), s.isLost(peer))
 	}
@@ -95,8 +117,13 @@ func (s *server) getSiteFingerprint() uint64 {
 
 // scanInventory passes every durable copy to visit, in batches. It stops at the first error.
 func (s *server) scanInventory(ctx context.Context, after []byte, visit func([]store.Info) error) error {
+	return scanPages(ctx, s.disk.store.List, after, visit)
+}
+
+// scanPages is scanInventory for the copies that listPage returns.
+func scanPages(ctx context.Context, listPage func(after []byte, limit int) ([]store.Info, error), after []byte, visit func([]store.Info) error) error {
 	for ctx.Err() == nil {
-		infos, err := s.disk.store.List(after, sweepBatchSize)
+		infos, err := listPage(after, sweepBatchSize)
 		if err != nil || len(infos) == 0 {
 			return err
 		}

@@ -104,10 +104,7 @@ func (s *server) fillTargets(ctx context.Context, p plan, batch *moveBatch) (ful
 		} else if err != nil {
 			return nil, err
 		}
-		willSend := func(peer *peers.Peer) bool {
-			return batch.held.hasCovering(holding{peer, target.Key}, p.Stamp) && !peer.IsDown()
-		}
-		if isMissing && (batch.writesWholeStripes || !slices.ContainsFunc(s.network.List(s.node.Site), willSend)) {
+		if isMissing && (batch.writesWholeStripes || !batch.held.hasSender(s.network.List(s.node.Site), target, p.Stamp)) {
 			request.FragmentByNode[target.peer.Node.Name] = target.Fragment.Pack()
 		}
 	}

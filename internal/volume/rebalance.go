@@ -1,4 +1,4 @@
-// Each volume compares each of its copies with a plan: the holders of the chunk under a layout. It
+// Each volume compares each copy that set_scan.go selects with a plan: the holders of the chunk under a layout. It
 // fills the holders that lack their copy, and deletes its own only once all of them have theirs.
 // Under the copy's own layout that is repair, rebalancing and drain. Under the site's layout it is
 // conversion. Neither keeps any state, so both resume after any interruption, and neither lowers a
@@ -27,8 +27,8 @@ import (
 const (
 	// maxConcurrentMoves bounds the share of the disk and the LAN that rebalancing takes.
 	maxConcurrentMoves = 8
-	// balancedScanRate, in copies per second, limits a pass while it finds nothing to move. Every restart
-	// of a volume starts such a pass on all volumes of its site (journal/placement-churn.md).
+	// balancedScanRate, in copies per second, limits a pass while it finds nothing to move, as
+	// before cluster version 5, when every pass visits all copies (journal/placement-churn.md).
 	balancedScanRate = 16_384
 	// conversionRate is in bytes of whole chunks per second. It converts 10 TB of whole copies in four days.
 	conversionRate = 32 << 20
@@ -59,6 +59,11 @@ func (p plan) hasAllTargets() bool { return len(p.targets) == p.layout.GetWidth(
 // listHeld returns the targets that are among held.
 func (p plan) listHeld(held holdings) []holding {
 	return slices.DeleteFunc(slices.Clone(p.targets), func(target holding) bool { return !held.hasCovering(target, p.Stamp) })
+}
+
+// listLacking returns the targets that are neither among held nor down.
+func (p plan) listLacking(held holdings) []holding {
+	return slices.DeleteFunc(slices.Clone(p.targets), func(target holding) bool { return held.hasCovering(target, p.Stamp) || target.peer.IsDown() })
 }
 
 // isOwnCopy reports whether target is the copy for which p was made.
@@ -104,11 +109,12 @@ func (s *server) runConversions(ctx context.Context) {
 	s.repeatPass(ctx, "convert", true, s.convertDisk)
 }
 
-// visitAllBatches is scanInventory that continues after an error of visit, and returns the first.
-func (s *server) visitAllBatches(ctx context.Context, visit func([]store.Info) (isBalanced bool, err error)) error {
+// visitAllBatches is scanSelected that continues after an error of visit, and returns the first.
+func (s *server) visitAllBatches(ctx context.Context, selectRanges rangeSelector, visit func([]store.Info) (isBalanced bool, err error)) error {
 	var batchErr error
 	balancedLimiter := rate.NewLimiter(balancedScanRate, sweepBurst)
-	err := s.scanInventory(ctx, nil, func(infos []store.Info) error {
+	err := s.scanSelected(ctx, selectRanges, func(infos []store.Info) error {
+		visitedCopies.Add(float64(len(infos)))
 		isBalanced, err := visit(infos)
 		batchErr = cmp.Or(batchErr, err)
 		if isBalanced {
@@ -122,7 +128,7 @@ func (s *server) visitAllBatches(ctx context.Context, visit func([]store.Info) (
 // convertDisk gives the chunks of this volume the site's layout, and migrates them to their placement groups.
 func (s *server) convertDisk(ctx context.Context) error {
 	limiter := rate.NewLimiter(conversionRate, core.MaxChunkSize)
-	return s.visitAllBatches(ctx, func(infos []store.Info) (bool, error) {
+	return s.visitAllBatches(ctx, s.listConvertibleRanges, func(infos []store.Info) (bool, error) {
 		placer := s.network.NewPlacer(s.isUnavailable)
 		plans := s.planConversions(placer, infos)
 		plans = append(plans, s.planMigrations(placer, infos, plans)...)
@@ -143,7 +149,7 @@ func (s *server) rebalanceDisk(ctx context.Context) error {
 		}
 	}
 	isComplete := true
-	err := s.visitAllBatches(ctx, func(infos []store.Info) (bool, error) {
+	err := s.visitAllBatches(ctx, s.listUnbalancedRanges, func(infos []store.Info) (bool, error) {
 		isBalanced, err := s.rebalanceCopies(ctx, infos)
 		isComplete = isComplete && (err == nil || isLastingFailure(err))
 		return isBalanced, err
@@ -180,25 +186,28 @@ func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) (isBal
 	plans, held := s.planRebalancing(ctx, infos)
 	s.keepFormerHolders(ctx, plans, held)
 	var surplus, incomplete []plan
-	var unsettledStripes []*pb.Chunk
 	for _, p := range plans {
-		lacksCopy := slices.ContainsFunc(p.targets, func(target holding) bool { return !held.hasCovering(target, p.Stamp) && !target.peer.IsDown() })
 		switch {
 		case s.isSurplus(p):
 			surplus = append(surplus, p)
-		case lacksCopy && s.isOwnCopy(p, p.listHeld(held)[0]): // All holders see what is missing, and the first one acts.
+		case len(p.listLacking(held)) > 0 && s.isOwnCopy(p, p.listHeld(held)[0]): // All holders see what is missing, and the first one acts.
 			incomplete = append(incomplete, p)
-		default:
-			continue
 		}
-		if lacksCopy && p.layout.IsCoded() {
+	}
+	if surplus = s.omitPostponed(surplus, held); len(surplus)+len(incomplete) == 0 {
+		return true, nil
+	}
+	var unsettledStripes []*pb.Chunk
+	for _, p := range slices.Concat(surplus, incomplete) {
+		if p.layout.IsCoded() && len(p.listLacking(held)) > 0 {
 			unsettledStripes = append(unsettledStripes, p.DescribeChunk())
 		}
 	}
-	if len(surplus)+len(incomplete) == 0 {
-		return true, nil
-	}
 	maps.Copy(held, s.searchSite(ctx, false, unsettledStripes...))
+	volumes := s.network.List(s.node.Site)
+	incomplete = slices.DeleteFunc(incomplete, func(p plan) bool {
+		return p.layout.IsCoded() && !slices.ContainsFunc(p.listLacking(held), func(target holding) bool { return !held.hasSender(volumes, target, p.Stamp) })
+	})
 	batch := s.newMoveBatch(held)
 	// Both holders of a whole chunk see that an added volume lacks it. The displaced one
 	// sends it in the first call, so the other usually finds it there in the second.

@@ -57,7 +57,7 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 	if !withLinks {
 		return status
 	}
-	status.StampBackupError = s.stampFile.backup.getProblem()
+	status.StampBackupError, status.StoreProgress = s.stampFile.backup.getProblem(), s.describeProgress()
 	status.LastRebalance = cmp.Or(s.lastRebalance.Load(), &pb.RebalanceRecord{})
 	status.BucketError, status.BucketSweptPolicyRevision = s.network.describeBucketProblem(), new(s.bucketSweptPolicyRevision.Load())
 	for location := range s.network.getRemoteLocations().All() {

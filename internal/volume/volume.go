@@ -11,7 +11,6 @@ package volume
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +64,8 @@ type server struct {
 	senders        senderGate
 	rebuildMutexes [256]sync.Mutex // By core.ChunkID.GetShard.
 
+	sweeps                    sweepState
+	busyTime                  core.Progress // See isBusy.
 	lastRebalance             atomic.Pointer[pb.RebalanceRecord]
 	isInventoryChecked        atomic.Bool
 	sweptPolicyRevision       atomic.Uint64
@@ -80,7 +81,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint) error {
 	if err != nil {
 		return err
 	}
-	return s.serveRequests(ctx, s.runSweeps, s.runRebalances, s.runConversions, s.runScrubs, s.disk.runWriteProbes, s.runBucketSweeps)
+	return s.serveRequests(ctx, s.runSweeps, s.runRebalances, s.runConversions, s.runScrubs, s.disk.runWriteProbes, s.runBucketSweeps, s.runLoadSamples)
 }
 
 func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
@@ -93,7 +94,6 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		endpoint:        endpoint,
 		node:            node,
 		location:        node.Site.Location(),
-		incarnation:     rand.Uint64(),
 		meta:            meta,
 		tracker:         tracker.New(),
 		mirrors:         semaphore.NewWeighted(maxConcurrentMirrors),
@@ -117,6 +117,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.incarnation = s.disk.store.GetRunID()
 	s.stampFile, err = openStampFile(s.disk, endpoint)
 	if err != nil {
 		return nil, errors.Join(err, s.disk.store.Close())
@@ -137,7 +138,7 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 	ctx, cancel := context.WithCancel(ctx)
 	s.fetcher.lifetime = ctx
 	var tasks sync.WaitGroup
-	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.network.reportLosses, s.followSiteState, s.runAdmission, s.runRepairs, s.runPushCollections) {
+	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.network.reportLosses, s.followSiteState, s.runAdmission, s.runRepairs, s.runIndexMigration, s.runPushCollections) {
 		tasks.Go(func() { task(ctx) })
 	}
 	grpcServer := s.endpoint.NewServer(newAccessRules(), transport.WithPrecondition(s.checkDiskAdmission)...)
@@ -177,6 +178,7 @@ func newAccessRules() transport.Rules {
 		pb.Volume_ReadBatch_FullMethodName:        {AnySite: volumes},
 		pb.Volume_ReadFragment_FullMethodName:     {SameSite: volumes},
 		pb.Volume_RebuildFragments_FullMethodName: {AnySite: volumes},
+		pb.Volume_GetSetDigests_FullMethodName:    {SameSite: volumes},
 		pb.Volume_StoreBatch_FullMethodName:       {SameSite: volumes},
 		pb.Volume_CopyChunkOffSite_FullMethodName: {SameSite: managers},
 		pb.Volume_DeleteChunks_FullMethodName:     {SameSite: managers},

@@ -223,11 +223,11 @@ type StorageContinuity struct {
 	// By volume: the first sweep that started after the volume may have missed a deletion.
 	RequiredSweepNumbers map[string]uint64 `protobuf:"bytes,2,rep,name=required_sweep_numbers,json=requiredSweepNumbers,proto3" json:"required_sweep_numbers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Every chunk survived the loss of a machine when all volumes last answered and had no refill pending.
-	// Since then only volumes of interrupted_machine, if any, have been silent or have restarted.
-	IsRedundant        bool   `protobuf:"varint,3,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
-	InterruptedMachine string `protobuf:"bytes,4,opt,name=interrupted_machine,json=interruptedMachine,proto3" json:"interrupted_machine,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since then only volumes of restarted_machine, if any, have restarted.
+	IsRedundant      bool   `protobuf:"varint,3,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
+	RestartedMachine string `protobuf:"bytes,4,opt,name=restarted_machine,json=restartedMachine,proto3" json:"restarted_machine,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StorageContinuity) Reset() {
@@ -281,9 +281,9 @@ func (x *StorageContinuity) GetIsRedundant() bool {
 	return false
 }
 
-func (x *StorageContinuity) GetInterruptedMachine() string {
+func (x *StorageContinuity) GetRestartedMachine() string {
 	if x != nil {
-		return x.InterruptedMachine
+		return x.RestartedMachine
 	}
 	return ""
 }
@@ -308,12 +308,12 @@ const file_maintenance_proto_rawDesc = "" +
 	"\x17checked_policy_revision\x18\x05 \x01(\x04R\x15checkedPolicyRevision\x1aF\n" +
 	"\x18EarlierChangeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb0\x03\n" +
 	"\x11StorageContinuity\x12S\n" +
 	"\rchange_counts\x18\x01 \x03(\v2..shotfs.v1.StorageContinuity.ChangeCountsEntryR\fchangeCounts\x12l\n" +
 	"\x16required_sweep_numbers\x18\x02 \x03(\v26.shotfs.v1.StorageContinuity.RequiredSweepNumbersEntryR\x14requiredSweepNumbers\x12!\n" +
-	"\fis_redundant\x18\x03 \x01(\bR\visRedundant\x12/\n" +
-	"\x13interrupted_machine\x18\x04 \x01(\tR\x12interruptedMachine\x1a?\n" +
+	"\fis_redundant\x18\x03 \x01(\bR\visRedundant\x12+\n" +
+	"\x11restarted_machine\x18\x04 \x01(\tR\x10restartedMachine\x1a?\n" +
 	"\x11ChangeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aG\n" +

@@ -3,9 +3,11 @@ package placement
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -85,7 +87,7 @@ func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, fil
 	copies, includesBucket := r.listAuditedCopies(task, files...)
 	var objects []listedCopies
 	if task.GetVerifyBucket() && !task.GetVerify() {
-		objects = extractEssentialObjects(copies)
+		objects = extractEssentialObjects(task, copies)
 	}
 	errorByKey := r.replaceLostCopies(ctx, copies, task.GetVerify())
 	for key, err := range r.replaceLostCopies(ctx, objects, true) {
@@ -115,15 +117,20 @@ func (t topology) keepsObjects(f *file) bool {
 }
 
 // extractEssentialObjects moves out of copies the bucket's objects without which a chunk would not survive
-// the loss of a site. Volumes scrub their own copies, but nothing else reads these.
-func extractEssentialObjects(copies []listedCopies) (objects []listedCopies) {
+// the loss of a site. Volumes scrub their own copies, but nothing else reads these. It takes only those in the sample of task.
+func extractEssentialObjects(task *pb.PlacementTask, copies []listedCopies) (objects []listedCopies) {
 	for index, listed := range copies {
-		if listed.locations.Contains(core.LocationBucket) && !(listed.plan.getKept() &^ bucketSet).SurvivesSiteLoss() {
+		if listed.locations.Contains(core.LocationBucket) && !(listed.plan.getKept() &^ bucketSet).SurvivesSiteLoss() && isInSample(task, listed.plan.chunk) {
 			objects = append(objects, listedCopies{listed.file, listed.plan, bucketSet})
 			copies[index].locations &^= bucketSet
 		}
 	}
 	return objects
+}
+
+// isInSample selects by a hash of the ID. Successive values of SampleIndex select every chunk once.
+func isInSample(task *pb.PlacementTask, chunk *pb.Chunk) bool {
+	return uint32(bits.TrailingZeros32(uint32(xxhash.Sum64(chunk.GetId()))^task.GetSampleIndex())) >= task.GetSampleBitCount()
 }
 
 // replaceLostCopies returns one error for each file with a copy that it could neither confirm nor replace.
@@ -189,6 +196,6 @@ func (r *reconciler) recordAuditOutcome(task *pb.PlacementTask, f *file, source 
 func (r *reconciler) scheduleAuditRetry(target table, task *pb.PlacementTask, f *file) {
 	retry := newDirectoryTask(f.getTaskDirectory())
 	retry.FailureCount, retry.Verify, retry.CheckBucket = task.GetFailureCount()+1, task.GetVerify(), task.GetCheckBucket()
-	retry.VerifyBucket = task.GetVerifyBucket()
+	retry.VerifyBucket, retry.SampleBitCount, retry.SampleIndex = task.GetVerifyBucket(), task.GetSampleBitCount(), task.GetSampleIndex()
 	r.store.scheduleTask(target, getRetrySecond(task.GetFailureCount()), retry)
 }

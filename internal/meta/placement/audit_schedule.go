@@ -3,9 +3,14 @@ package placement
 import (
 	"context"
 	"maps"
+	"math/bits"
 	"path"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
@@ -17,62 +22,69 @@ const (
 	auditDelay = 5 * time.Second
 	// auditProbeTimeout bounds the wait of a status request for a silent volume.
 	auditProbeTimeout = time.Second
+	// maxAuditDownloadSize bounds the bytes of the objects that one periodic audit verifies.
+	maxAuditDownloadSize = 1 << 40
 )
 
-// storageIdentity changes with each event after which the site may lack listed copies. Volumes restore a copy only
-// from another, and a chunk may already have been short of copies, so a change of a single volume needs an audit.
-type storageIdentity struct {
-	incarnations   map[string]uint64 // By volume. Zero for a silent one.
-	recoveryMarker uint64
-}
+var scheduledAudits = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "shotfs_placement_audits_total", Help: "Audits of the whole namespace that a change of the site's volumes or a recovery has scheduled.",
+})
 
 func (r *reconciler) readStorageIdentity(volumes []volumeclient.NodeStatus) (identity storageIdentity, err error) {
-	identity.incarnations = map[string]uint64{}
-	for _, volume := range volumes {
-		identity.incarnations[volume.Node] = volume.Status.GetIncarnation()
-	}
+	identity = storageIdentity{volumes: volumes, machineByNode: getMachines(r.options.Endpoint.Config().ListNodes(r.site, config.RoleVolume))}
 	identity.recoveryMarker, err = namespace.ReadView(r.options.View, (*namespace.View).GetRecoveryMarker)
 	return identity, err
 }
 
-// compareWithAudited compares identity with the one for which the last audit was scheduled.
-func (r *reconciler) compareWithAudited(identity storageIdentity) (isChanged, hasNewSilence bool) {
+// compareWithAudited compares identity with the last one that was audited or needed no audit.
+func (r *reconciler) compareWithAudited(identity storageIdentity) (needsAudit, hasNewSilence bool) {
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
-		isChanged = checkpoint.GetRecoveryMarker() != identity.recoveryMarker || !maps.Equal(checkpoint.GetVolumeIncarnations(), identity.incarnations)
-		for name, incarnation := range identity.incarnations {
-			audited, isKnown := checkpoint.GetVolumeIncarnations()[name]
-			hasNewSilence = hasNewSilence || incarnation == 0 && (audited != 0 || !isKnown)
-		}
+		needsAudit, _ = identity.compareWith(checkpoint)
+		hasNewSilence = identity.hasNewSilence(checkpoint)
 	})
-	return isChanged, hasNewSilence
+	return needsAudit, hasNewSilence
 }
 
 // auditScheduler belongs to watchTopology.
 type auditScheduler struct {
 	*reconciler
-	unchangedTime time.Time // When no audit was last found to be due.
+	unchangedTime    time.Time // When no audit was last found to be due.
+	silenceStartTime time.Time // Zero unless storageIdentity.hasNewSilence.
 }
 
 func (s *auditScheduler) scheduleDueAudits(volumes []volumeclient.NodeStatus) error {
-	s.schedulePeriodicAudit()
+	s.schedulePeriodicAudit(volumes)
 	identity, err := s.readStorageIdentity(volumes)
-	isChanged, hasNewSilence := s.compareWithAudited(identity)
-	if err != nil || hasNewSilence && time.Since(s.unchangedTime) < auditDelay {
+	identity.isSilenceLong = !s.silenceStartTime.IsZero() && time.Since(s.silenceStartTime) > time.Duration(s.options.Endpoint.Config().RepairDelay)
+	needsAudit, hasNewSilence := s.compareWithAudited(identity)
+	if !hasNewSilence {
+		s.silenceStartTime = time.Time{}
+	} else if s.silenceStartTime.IsZero() {
+		s.silenceStartTime = time.Now()
+	}
+	if err != nil || needsAudit && hasNewSilence && time.Since(s.unchangedTime) < auditDelay {
 		return err
 	}
 	s.unchangedTime = time.Now()
-	if isChanged {
+	if needsAudit {
 		s.endBackoffs()
+		scheduledAudits.Inc()
 		s.store.scheduleTask(tableAudit, 0, includeDeleted(newTreeTask(core.RootInode, nil)))
-		s.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
-			checkpoint.VolumeIncarnations, checkpoint.RecoveryMarker = identity.incarnations, identity.recoveryMarker
-		})
+	}
+	var hasRestart bool
+	s.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
+		previous := checkpoint.GetVolumeIncarnations()
+		identity.recordIn(checkpoint)
+		hasRestart = !maps.Equal(previous, checkpoint.GetVolumeIncarnations())
+	})
+	if hasRestart && !needsAudit {
+		s.endBackoffs()
 	}
 	return nil
 }
 
 // schedulePeriodicAudit schedules the audit of each audit_interval, which also checks the bucket.
-func (r *reconciler) schedulePeriodicAudit() {
+func (r *reconciler) schedulePeriodicAudit(volumes []volumeclient.NodeStatus) {
 	now := time.Now().UnixNano()
 	var auditTime int64
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { auditTime = checkpoint.GetAuditTime() })
@@ -81,8 +93,19 @@ func (r *reconciler) schedulePeriodicAudit() {
 	}
 	task := includeDeleted(newTreeTask(core.RootInode, nil))
 	task.CheckBucket, task.VerifyBucket = true, auditTime != 0 // A start on new meta disks downloads nothing.
+	task.SampleBitCount, task.SampleIndex = getSampleBitCount(volumes), uint32(now/int64(r.options.Endpoint.Config().AuditInterval))
 	r.store.scheduleTask(tablePeriodicAudit, roundDueTime(now+int64(auditDelay), now), task)
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.AuditTime = now })
+}
+
+// getSampleBitCount returns the pb.PlacementTask.SampleBitCount under which a site downloads at most maxAuditDownloadSize.
+// A site audits the objects of chunks that it holds, so its stored bytes bound theirs, unless their holder is lost.
+func getSampleBitCount(volumes []volumeclient.NodeStatus) uint32 {
+	var storedBytes uint64
+	for _, volume := range volumes {
+		storedBytes += volume.Status.GetStoredBytes()
+	}
+	return uint32(bits.Len64(storedBytes / maxAuditDownloadSize))
 }
 
 // probeVolumes serves a status request, because a volume may have been replaced since watchTopology last asked.
@@ -95,7 +118,13 @@ func (r *reconciler) probeVolumes(ctx context.Context) []volumeclient.NodeStatus
 // isAuditPending reports whether the site may lack a listed copy in the tree at treePath.
 func (r *reconciler) isAuditPending(ctx context.Context, volumes []volumeclient.NodeStatus, treePath string) (bool, error) {
 	identity, err := r.readStorageIdentity(volumes)
-	if isChanged, _ := r.compareWithAudited(identity); isChanged || err != nil {
+	var needsAudit bool
+	var restartedMachine string
+	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
+		needsAudit, restartedMachine = identity.compareWith(checkpoint)
+	})
+	// An operator restarts the next machine once nothing is pending. That needs no audit only if the next poll has recorded the end of this refill.
+	if needsAudit || restartedMachine != "" && identity.isRedundant() || err != nil {
 		return true, err
 	}
 	// A pass misses a task that starts and fails while it reads. The second finds the retry of that task.

@@ -138,10 +138,18 @@ func (s *Service) GetRevisionToPurge(revision uint64) uint64 {
 // checkSweeps waits for the inventory sweeps, which delete the copies that the namespace never listed.
 func (r *residencyRemoval) checkSweeps(ctx context.Context, state *siteState) error {
 	excludesBucket := r.rules.Excludes(core.LocationBucket) && state.locations.Contains(core.LocationBucket)
-	for _, volume := range r.volumes.GetStatus(ctx) {
-		if volume.Status.GetSweptPolicyRevision() < state.document.GetResidencyRevision() {
-			return fmt.Errorf("volume %s has not yet checked its inventory against the rules", volume.Node)
-		}
+	identity, err := r.readStorageIdentity(r.volumes.GetStatus(ctx))
+	if err != nil {
+		return err
+	}
+	var unswept []string
+	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
+		unswept = identity.listUnswept(checkpoint, state.document.GetResidencyRevision())
+	})
+	if len(unswept) > 0 {
+		return fmt.Errorf("volume %s has not yet checked its inventory against the rules", unswept[0])
+	}
+	for _, volume := range identity.volumes {
 		if excludesBucket && volume.Status.GetBucketSweptPolicyRevision() < state.document.GetResidencyRevision() {
 			return fmt.Errorf("volume %s has not yet checked its share of the bucket against the rules%s", volume.Node, formatBucketError(volume))
 		}

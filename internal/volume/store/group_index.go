@@ -21,6 +21,8 @@ const (
 
 	// migrationBatchSize bounds the time for which one step of the migration delays a save.
 	migrationBatchSize = 256
+	// maxMigrationSublevels is half of Pebble's default L0StopWritesThreshold.
+	maxMigrationSublevels = 6
 )
 
 var errNoGroupIndex = core.Errorf(core.KindUnsupported, "the store's index by placement group is incomplete")
@@ -119,6 +121,15 @@ func (s *Store) ExtendGroupIndex() error {
 		return core.Errorf(core.KindUnsupported, "the index by placement group needs cluster version %d", core.ClusterVersion5)
 	}
 	return s.submitRequest(&request{stage: (*group).migrateBatch})
+}
+
+// IsCompactionBehind reports whether a bulk change should wait. Pebble would otherwise come to stall all writes, those of saves too.
+func (s *Store) IsCompactionBehind() bool {
+	if !s.closeMutex.TryRLock() {
+		return false
+	}
+	defer s.closeMutex.RUnlock()
+	return s.index.Metrics().Levels[0].Sublevels >= maxMigrationSublevels
 }
 
 func (g *group) migrateBatch() error {

@@ -76,6 +76,7 @@ type Store struct {
 
 	tracking      atomic.Pointer[trackingState]
 	sweepProgress atomic.Pointer[SweepProgress]
+	writtenBytes  atomic.Int64
 	runs          runHistory // Constant after Open.
 }
 
@@ -199,6 +200,9 @@ func listIDs(deletions []Deletion) []core.ChunkID {
 
 // GetUsage returns the totals of all copies.
 func (s *Store) GetUsage() Usage { return s.state.Load().Usage }
+
+// GetWrittenBytes returns the size of the records that were stored since Open.
+func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
 
 // GetCommitDelay returns for how long the running commit, if any, has been waiting for the disk.
 func (s *Store) GetCommitDelay() time.Duration {

@@ -179,8 +179,7 @@ func (s *Store) updateMarks(keys []Key, update func(*group, Key) error) error {
 type SweepProgress struct {
 	StartedCount    uint64
 	CompletedNumber uint64       // It is below StartedCount while a sweep is incomplete.
-	PolicyRevision  uint64       // Under which the latest sweep started.
-	Cursor          core.ChunkID // The last ID that it has checked, or zero.
+	Cursor          core.ChunkID // The last ID that the latest sweep has checked, or zero.
 }
 
 // GetSweepProgress returns the latest argument of SetSweepProgress, or after a crash an earlier one.
