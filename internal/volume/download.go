@@ -65,7 +65,8 @@ func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations co
 		}
 	}
 	sorted := s.network.sortByDelay(locations&s.network.getRemoteLocations(), 0, inbound)
-	blocks, err = hedgeRoutes(ctx, s.network, s.network.listRoutes(sorted, f.chunk.GetId(), f.allowed), func(ctx context.Context, r route) (core.Blocks, error) {
+	routes := s.network.preferHolders(s.network.listRoutes(sorted, f.chunk.GetId(), f.allowed), f.chunkRange)
+	blocks, err = hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (core.Blocks, error) {
 		piece := f.getPromotedRange()
 		if r.location == core.LocationBucket && !f.getLocations().Contains(r.location) {
 			piece.chunk = volumeclient.DescribeUnlistedCopies(piece.chunk, locations)

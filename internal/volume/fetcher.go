@@ -164,7 +164,7 @@ func (f *fetcher) startFetches(ctx context.Context, r chunkRange) ([]*fetch, err
 	for reservedBytes := int64(0); ; {
 		f.mutex.Lock()
 		fetches, missing = f.joinFetches(r, fetches, missing)
-		pieces, byteCount := r.splitIntoPieces(missing, pieceSize)
+		pieces, byteCount := r.splitAtFragments(missing, pieceSize, r.sourceLayout)
 		if byteCount <= reservedBytes {
 			for _, piece := range pieces {
 				fetches = append(fetches, f.startFetch(piece))

@@ -34,6 +34,8 @@ type chunkRange struct {
 	retainUntil <-chan struct{}
 	// mustCache makes the read wait until each fetched block has been written to the cache.
 	mustCache bool
+	// sourceLayout, if coded, divides a fetch at its fragments.
+	sourceLayout stripe.Layout
 }
 
 // newChunkRange returns the request for all of chunk.
@@ -99,6 +101,9 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 	if scope == scopeGlobal && !r.viaPrimary {
 		s.mirrorIfHot(ctx, r)
 	}
+	if request.GetAcceptStripe() && s.hasUnlistedStripe(r) {
+		return stream.Send(&pb.ReadChunkResponse{HasStripe: true})
+	}
 	if request.GetPrefetch() && request.GetCheckOnly() {
 		return s.checkCached(r)
 	} else if request.GetPrefetch() {
@@ -140,7 +145,7 @@ func (s *server) servePiece(ctx context.Context, r chunkRange, scope pb.VolumeSc
 	} else {
 		blocks, err = s.readPieceFromDisk(r)
 		if err != nil && scope == scopeSite {
-			blocks, err = s.readFromSite(ctx, r, err)
+			blocks, err = s.readPieceAtHolder(ctx, r, err)
 		}
 	}
 	if err != nil {
@@ -210,7 +215,7 @@ func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.
 		} else {
 			blocks, err = s.readLocally(ctx, r.limitLength(volumeclient.PieceSize))
 			if err != nil {
-				fetches, err = s.fetcher.startFetches(ctx, r)
+				fetches, err = s.startFetches(ctx, r)
 			}
 		}
 		if err == nil && len(blocks.Data) > 0 {
@@ -268,7 +273,7 @@ func (s *server) checkCached(r chunkRange) error {
 // fetchMissingBlocks serves a mount's read-ahead. It reads no cached block: thousands of
 // mounts may request the same range, and the read that follows verifies it.
 func (s *server) fetchMissingBlocks(ctx context.Context, r chunkRange) error {
-	fetches, err := s.fetcher.startFetches(ctx, r)
+	fetches, err := s.startFetches(ctx, r)
 	for _, running := range fetches {
 		select {
 		case <-running.done:

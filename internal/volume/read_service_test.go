@@ -76,3 +76,18 @@ func TestReadStreamChecksCallersAndRequests(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, chunk.data[5:][:70_000], data)
 }
+
+func TestUnlistedStripeIsReadDirectlyOrElseFetched(t *testing.T) {
+	c, layout := startCodedCluster(t, 2, 6), stripe.ChooseLayout(6)
+	chunk := c.saveWithLayout(layout, 1, mtl)[0]
+	chunk.Locations = uint64(core.NewLocationSet(mtl))
+	holders := c.listExpectedHolders(chunk, layout)
+	_, err := volumeclient.ReadBlocks(t.Context(), c.clients[lon].GetDirectory().Find(core.SiteID(lon), holders[0]).Control,
+		volumeclient.NewReadRequest(chunk.Chunk, core.AllLocations, 0, codedSize))
+	require.ErrorContains(t, err, "has the chunk as a stripe")
+	require.NoError(t, c.clients[lon].PrefetchRange(t.Context(), chunk.Chunk, core.AllLocations, 0, codedSize))
+	require.NoError(t, c.checkRead(lon, chunk))
+
+	c.deleteCopies(chunk, holders[1:]...)
+	require.NoError(t, c.checkRead(lon, chunk))
+}

@@ -138,6 +138,11 @@ func (s *server) guessLayout(chunk *pb.Chunk) stripe.Layout {
 
 // readFromResponsive reads r from the expected holders of layout, or else from wherever volumes that are not silent have it.
 func (s *server) readFromResponsive(ctx context.Context, r chunkRange, layout stripe.Layout) (core.Blocks, error) {
+	if s.acceptsFragmentStreams() {
+		if blocks, err := s.readOverStreams(ctx, r, layout); err == nil {
+			return blocks, nil
+		}
+	}
 	if blocks, err := s.newExpectedReader(r, layout).readBlocks(ctx); err == nil {
 		return blocks, nil
 	}

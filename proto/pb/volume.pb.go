@@ -1168,6 +1168,7 @@ type ReadChunkRequest struct {
 	FanoutPort        uint32 `protobuf:"varint,10,opt,name=fanout_port,json=fanoutPort,proto3" json:"fanout_port,omitempty"`
 	FailedPeerAddress string `protobuf:"bytes,11,opt,name=failed_peer_address,json=failedPeerAddress,proto3" json:"failed_peer_address,omitempty"` // Of a referral whose mount was silent, slow or sent wrong bytes.
 	CheckOnly         bool   `protobuf:"varint,15,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`                          // With prefetch: fetch nothing, and fail unless the volume holds the range.
+	AcceptStripe      bool   `protobuf:"varint,40,opt,name=accept_stripe,json=acceptStripe,proto3" json:"accept_stripe,omitempty"`                 // The caller can read a stripe of its site over read streams.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1286,13 +1287,21 @@ func (x *ReadChunkRequest) GetCheckOnly() bool {
 	return false
 }
 
+func (x *ReadChunkRequest) GetAcceptStripe() bool {
+	if x != nil {
+		return x.AcceptStripe
+	}
+	return false
+}
+
 // ReadChunkResponse is the next piece of the requested range.
 type ReadChunkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChecksumTable []byte                 `protobuf:"bytes,1,opt,name=checksum_table,json=checksumTable,proto3" json:"checksum_table,omitempty"`
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Redirect      bool                   `protobuf:"varint,3,opt,name=redirect,proto3" json:"redirect,omitempty"` // The chunk is hot: repeat the request at a random volume.
-	Referral      *Referral              `protobuf:"bytes,4,opt,name=referral,proto3" json:"referral,omitempty"`  // The range is hot: read it from another mount.
+	Redirect      bool                   `protobuf:"varint,3,opt,name=redirect,proto3" json:"redirect,omitempty"`                     // The chunk is hot: repeat the request at a random volume.
+	Referral      *Referral              `protobuf:"bytes,4,opt,name=referral,proto3" json:"referral,omitempty"`                      // The range is hot: read it from another mount.
+	HasStripe     bool                   `protobuf:"varint,40,opt,name=has_stripe,json=hasStripe,proto3" json:"has_stripe,omitempty"` // The site has a stripe that the chunk's locations do not list yet. It needs no prefetch.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,6 +1362,13 @@ func (x *ReadChunkResponse) GetReferral() *Referral {
 		return x.Referral
 	}
 	return nil
+}
+
+func (x *ReadChunkResponse) GetHasStripe() bool {
+	if x != nil {
+		return x.HasStripe
+	}
+	return false
 }
 
 // Referral names a mount that holds the requested range, or is loading it.
@@ -2818,7 +2834,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x11CloneChunkRequest\x12(\n" +
 	"\x06source\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x06source\x121\n" +
 	"\x05clone\x18\x02 \x01(\v2\x1b.shotfs.v1.SaveChunkRequestR\x05clone\x12,\n" +
-	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\"\xe1\x03\n" +
+	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\"\x86\x04\n" +
 	"\x10ReadChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12+\n" +
 	"\x11allowed_locations\x18\x02 \x01(\x04R\x10allowedLocations\x12\x16\n" +
@@ -2834,12 +2850,15 @@ const file_volume_proto_rawDesc = "" +
 	"fanoutPort\x12.\n" +
 	"\x13failed_peer_address\x18\v \x01(\tR\x11failedPeerAddress\x12\x1d\n" +
 	"\n" +
-	"check_only\x18\x0f \x01(\bR\tcheckOnly\"\x9b\x01\n" +
+	"check_only\x18\x0f \x01(\bR\tcheckOnly\x12#\n" +
+	"\raccept_stripe\x18( \x01(\bR\facceptStripe\"\xba\x01\n" +
 	"\x11ReadChunkResponse\x12%\n" +
 	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
 	"\bredirect\x18\x03 \x01(\bR\bredirect\x12/\n" +
-	"\breferral\x18\x04 \x01(\v2\x13.shotfs.v1.ReferralR\breferral\"\x86\x01\n" +
+	"\breferral\x18\x04 \x01(\v2\x13.shotfs.v1.ReferralR\breferral\x12\x1d\n" +
+	"\n" +
+	"has_stripe\x18( \x01(\bR\thasStripe\"\x86\x01\n" +
 	"\bReferral\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +

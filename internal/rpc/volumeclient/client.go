@@ -30,7 +30,7 @@ type Client struct {
 	outages    *core.OutageDetector // Nil without DetectOutages.
 
 	readStreams  *fragmentstream.ReadStreams
-	stripeReader *stripereader.Reader
+	stripeReader stripereader.Reader
 
 	clusterVersion atomic.Uint32
 	savingBytes    atomic.Int64 // Of the calls of Save in progress.
@@ -41,10 +41,9 @@ type Client struct {
 
 // New returns a client of the volumes of site. It does no I/O.
 func New(endpoint *transport.Endpoint, site core.SiteID) *Client {
-	readStreams := fragmentstream.NewReadStreams(endpoint)
 	return &Client{
 		endpoint: endpoint, site: site, directory: peers.NewDirectory(endpoint, site), earlyBytes: semaphore.NewWeighted(maxEarlyBytes),
-		readStreams: readStreams, stripeReader: stripereader.New(readStreams.StartRead),
+		readStreams: fragmentstream.NewReadStreams(endpoint),
 	}
 }
 

@@ -15,7 +15,10 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-var errRedirected = core.Errorf(core.KindWouldBlock, "the volume redirected the read of a hot chunk")
+var (
+	errRedirected = core.Errorf(core.KindWouldBlock, "the volume redirected the read of a hot chunk")
+	errHasStripe  = core.Errorf(core.KindWouldBlock, "the site has the chunk as a stripe")
+)
 
 // Read returns exactly length verified bytes at offset within chunk. A range that
 // the site does not hold crosses the WAN once, whatever the number of readers.
@@ -52,6 +55,7 @@ func NewReadRequest(chunk *pb.Chunk, allowed core.LocationSet, offset, length in
 		Offset:           uint32(offset),
 		Length:           uint32(length),
 		AcceptRedirect:   true,
+		AcceptStripe:     true,
 	}
 }
 
@@ -70,10 +74,20 @@ func (c *Client) ReadOrRefer(ctx context.Context, request *pb.ReadChunkRequest) 
 func (c *Client) StreamOrRefer(ctx context.Context, request *pb.ReadChunkRequest, consume func(core.Blocks)) (ReadResult, error) {
 	progress := &readProgress{consume: consume}
 	defer progress.stop()
-	result, err := c.readInOrder(ctx, func() []*peers.Peer { return c.rankForReading(request) }, request, progress)
+	rankVolumes := func() []*peers.Peer { return c.rankForReading(request) }
+	result, err := c.readInOrder(ctx, rankVolumes, request, progress)
+	if errors.Is(err, errHasStripe) {
+		if blocks, ok := c.readUnlistedStripe(ctx, request); ok {
+			progress.reportPrefix(blocks)
+			return ReadResult{Blocks: blocks}, nil
+		}
+		request = proto.CloneOf(request)
+		request.AcceptStripe = false
+		result, err = c.readInOrder(ctx, rankVolumes, request, progress)
+	}
 	if errors.Is(err, errRedirected) {
 		request = proto.CloneOf(request)
-		request.AcceptRedirect, request.FanoutPort = false, 0
+		request.AcceptRedirect, request.AcceptStripe, request.FanoutPort = false, false, 0
 		randomKey := core.NewChunkID()
 		return c.readInOrder(ctx, c.newPrimaryOrder(randomKey[:]), request, progress)
 	}
@@ -141,6 +155,8 @@ func readFromVolume(ctx context.Context, volume pb.VolumeClient, request *pb.Rea
 			return ReadResult{}, err
 		case response.GetRedirect():
 			return ReadResult{}, errRedirected
+		case response.GetHasStripe() && !request.GetPrefetch():
+			return ReadResult{}, errHasStripe
 		case response.GetReferral() != nil && request.GetFanoutPort() != 0:
 			return ReadResult{Referral: response.GetReferral()}, nil
 		case length == 0:

@@ -72,20 +72,21 @@ type gather struct {
 	Range
 	Sources
 
-	reader         *Reader
-	description    *pb.Chunk
-	fragmentLength int
-	parts          []extent // Of the range, in order. The last includes the stripe's padding, so that it can serve in a row.
-	result         *core.Buffer
-	reads          []*fragmentRead
-	alternates     map[int][]*peers.Peer // The results of ListAlternates.
-	answered       chan struct{}
+	reader          *Reader
+	requestFragment StartFunction
+	description     *pb.Chunk
+	fragmentLength  int
+	parts           []extent // Of the range, in order. The last includes the stripe's padding, so that it can serve in a row.
+	result          *core.Buffer
+	reads           []*fragmentRead
+	alternates      map[int][]*peers.Peer // The results of ListAlternates.
+	answered        chan struct{}
 }
 
-func newGather(reader *Reader, byteRange Range, sources Sources) *gather {
+func newGather(reader *Reader, byteRange Range, sources Sources, requestFragment StartFunction) *gather {
 	chunk := byteRange.Chunk
 	g := &gather{
-		Range: byteRange, Sources: sources, reader: reader, answered: make(chan struct{}, 1), alternates: map[int][]*peers.Peer{},
+		Range: byteRange, Sources: sources, reader: reader, requestFragment: requestFragment, answered: make(chan struct{}, 1), alternates: map[int][]*peers.Peer{},
 		description:    &pb.Chunk{Id: chunk.GetId(), Length: chunk.GetLength(), Checksum: chunk.GetChecksum()},
 		fragmentLength: sources.Layout.GetFragmentLength(int(chunk.GetLength())),
 	}
@@ -158,7 +159,7 @@ func (g *gather) startRead(peer *peers.Peer, e extent) {
 		AllowedLocations: uint64(g.Allowed), TrafficClass: g.Class,
 	}
 	answered := g.answered
-	g.reader.startRead(peer.Node, fragmentstream.Read{Request: request, Destination: read.data, Buffer: memory, Report: func(table core.ChecksumTable, err error) {
+	g.requestFragment(peer.Node, fragmentstream.Read{Request: request, Destination: read.data, Buffer: memory, Report: func(table core.ChecksumTable, err error) {
 		read.answer.Store(&answer{table, err, time.Since(read.startTime)})
 		select {
 		case answered <- struct{}{}:

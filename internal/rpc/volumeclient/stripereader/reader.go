@@ -26,15 +26,11 @@ const (
 // StartFunction is fragmentstream.ReadStreams.StartRead.
 type StartFunction func(config.Node, fragmentstream.Read)
 
-// Reader is safe for concurrent use.
+// Reader learns how long fragments take. The zero value is ready for concurrent use.
 type Reader struct {
-	startRead       StartFunction
 	tolerance       peers.Tolerance
 	typicalDuration atomic.Int64 // Of the recent fragments that were not late.
 }
-
-// New returns a Reader that requests fragments through startRead.
-func New(startRead StartFunction) *Reader { return &Reader{startRead: startRead} }
 
 // Range is a non-empty run of whole blocks of a chunk.
 type Range struct {
@@ -45,8 +41,8 @@ type Range struct {
 }
 
 // ReadRange returns byteRange, verified against the chunk's checksum. The caller may release its Buffer.
-func (r *Reader) ReadRange(ctx context.Context, byteRange Range, sources Sources) (core.Blocks, error) {
-	g := newGather(r, byteRange, sources)
+func (r *Reader) ReadRange(ctx context.Context, byteRange Range, sources Sources, requestFragment StartFunction) (core.Blocks, error) {
+	g := newGather(r, byteRange, sources, requestFragment)
 	defer g.releaseBuffers()
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()

@@ -36,7 +36,7 @@ type fakeVolume struct {
 
 // fakeSite has one stripe, and one spare that is the alternate of every fragment. It must run in a synctest bubble.
 type fakeSite struct {
-	reader    *Reader
+	reader    Reader
 	data      []byte
 	chunk     *pb.Chunk
 	fragments []core.Blocks
@@ -47,7 +47,6 @@ type fakeSite struct {
 
 func newFakeSite(t *testing.T, layout stripe.Layout, data []byte) *fakeSite {
 	s := &fakeSite{data: data, chunk: core.NewChunk(0, data)}
-	s.reader = New(s.startRead)
 	var err error
 	s.fragments, err = layout.Encode(s.chunk, core.Blocks{Table: core.ComputeChecksumTable(data), Data: data})
 	require.NoError(t, err)
@@ -89,7 +88,7 @@ func (s *fakeSite) startRead(node config.Node, read fragmentstream.Read) {
 
 func (s *fakeSite) readRange(t *testing.T, offset, length int) (core.Blocks, error) {
 	s.sentBytes = 0
-	return s.reader.ReadRange(t.Context(), Range{Chunk: s.chunk, Offset: offset, Length: length}, s.sources)
+	return s.reader.ReadRange(t.Context(), Range{Chunk: s.chunk, Offset: offset, Length: length}, s.sources, s.startRead)
 }
 
 // timeRead requires the right bytes.

@@ -1,0 +1,63 @@
+package volume
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
+	"github.com/tallowmere/shotfs/internal/storage/diskcache"
+	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func TestPiecesCoverTheMissingBlocksAndStartInOneFragment(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		chunkLength, layout := stripe.MinChunkLength+random.IntN(core.MaxChunkSize-stripe.MinChunkLength+1), stripe.ChooseLayout(5+random.IntN(7))
+		whole := newChunkRange(&pb.Chunk{Length: uint32(chunkLength)}, 0, classDemand)
+		missing, pieceSize := whole.getBlocks(), volumeclient.PieceSize<<random.IntN(3)
+		if random.IntN(2) == 0 {
+			missing &= diskcache.BlockMask(random.Uint64() | random.Uint64())
+		}
+		pieces, byteCount := whole.splitAtFragments(missing, pieceSize, layout)
+		for _, piece := range pieces {
+			_, runLength := layout.LocateBlock(chunkLength, piece.offset)
+			require.LessOrEqual(t, piece.length, min(runLength, maxPieceSize))
+			require.True(t, layout.IsCoded() || piece.length <= pieceSize)
+			require.Zero(t, piece.getBlocks()&^missing)
+			missing, byteCount = missing&^piece.getBlocks(), byteCount-int64(piece.length)
+		}
+		require.Zero(t, missing)
+		require.Zero(t, byteCount)
+	}
+}
+
+func TestFetchAsksTheHoldersOfAnotherSite(t *testing.T) {
+	c, layout := startCodedCluster(t, 2, 7), stripe.ChooseLayout(7)
+	chunk := c.saveChunk(core.MaxChunkSize)
+	c.waitForLayout(layout, chunk)
+	holders, n := c.listExpectedHolders(chunk, layout), c.servers["mtl-volume-1"].network
+	whole := newChunkRange(chunk.Chunk, core.AllLocations, classDemand)
+	pieces, _ := whole.splitAtFragments(whole.getBlocks(), maxPieceSize, n.selectFetchLayout(whole))
+	require.Len(t, pieces, layout.GetRequiredCount())
+	for index, piece := range pieces {
+		var names []string
+		c.waitUntil("the holder is first", func() bool { // A stall of this process makes any volume lag for a while.
+			names = nil
+			for r := range n.preferHolders(n.listDirectRoutes([]core.Location{lon}, chunk.GetId()), piece) {
+				names = append(names, r.peer.Node.Name)
+			}
+			return names[0] == holders[index]
+		})
+		require.ElementsMatch(t, c.rankVolumes(lon, chunk), names)
+	}
+
+	c.deleteCopies(chunk, holders[1])
+	flipBit(t, c.GetNode(holders[2]).DataDirectory, chunk, pieces[2].offset)
+	require.NoError(t, c.checkRead(mtl, chunk))
+	c.waitUntil("the corrupt fragment is repaired", func() bool { return slices.Contains(c.listFragments(chunk)[holders[2]], layout.GetFragment(2)) })
+}
