@@ -16,6 +16,7 @@ type observation struct {
 	path       string
 	otherPaths []string // Of a hard-linked file.
 	objective  policy.Objective
+	size       int64 // For which objective was evaluated.
 }
 
 func (o *observation) getVersion() *pb.Version {
@@ -47,7 +48,7 @@ func (c *Client) readTargetByName(ctx context.Context, link Link, size int64, wi
 	if parent := answers[2].GetInode(); parent != nil && parent.GetLinkCount() == 0 {
 		return nil, core.Errorf(core.KindNotFound, "the directory of %q was removed", link.Name)
 	}
-	observed := &observation{}
+	observed := &observation{size: size}
 	observed.current, err = decodeEntry(link, answers[0], index)
 	if err != nil && !core.IsNotFound(err) {
 		return nil, err
@@ -84,5 +85,5 @@ func (c *Client) readTargetByInode(ctx context.Context, id core.InodeID, link Li
 		objective.SiteDurability = objective.SiteDurability && answers[1].GetHasSiteDurability()
 		objective.MayDeferOffSiteCopy = c.mayDeferOffSiteCopy(objective)
 	}
-	return &observation{current: current, path: paths[0], otherPaths: paths[1:], objective: objective}, err
+	return &observation{current: current, path: paths[0], otherPaths: paths[1:], objective: objective, size: size}, err
 }

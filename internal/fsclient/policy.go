@@ -18,14 +18,16 @@ type activePolicy struct {
 	parse     func() (*policy.Policy, error)
 	isOffline bool
 	// mayOmitResidency is set for the excerpt of a subtree, whose files may have, or get, a name under any other rule.
-	mayOmitResidency bool
+	mayOmitResidency  bool
+	residencyRevision uint64
 }
 
 func (c *Client) applySiteState(state *pb.SiteState) {
 	c.volumes.SetNodeStates(state.GetNodeStates())
 	c.volumes.SetClusterVersion(state.GetClusterVersion())
-	mayOmitResidency := c.options.Endpoint.Identity().Subtree != "" && state.GetPolicy().GetResidencyRevision() != 0
-	c.policy.Store(&activePolicy{isOffline: state.GetOffline(), mayOmitResidency: mayOmitResidency, parse: sync.OnceValues(func() (*policy.Policy, error) {
+	revision := state.GetPolicy().GetResidencyRevision()
+	mayOmitResidency := c.options.Endpoint.Identity().Subtree != "" && revision != 0
+	c.policy.Store(&activePolicy{isOffline: state.GetOffline(), mayOmitResidency: mayOmitResidency, residencyRevision: revision, parse: sync.OnceValues(func() (*policy.Policy, error) {
 		return policy.ParseExcerpt(state.GetPolicy().GetSource(), state.GetSites())
 	})})
 }

@@ -41,6 +41,9 @@ type chunkStore struct {
 	stalledLocations atomic.Uint64
 	// inode is a core.InodeID and allowed a core.LocationSet. A commit sets them while reads use them.
 	inode, allowed atomic.Uint64
+	// pushOrder follows observed. pushedSites is the core.LocationSet of all the orders that uploads have used.
+	pushOrder   atomic.Pointer[pb.PushOrder]
+	pushedSites atomic.Uint64
 }
 
 func newChunkStore(client *Client, targetReader func(context.Context) (*observation, error)) *chunkStore {
@@ -58,6 +61,7 @@ func (s *chunkStore) refreshObservation(ctx context.Context) (*observation, erro
 	}
 	s.observed, s.observedPolicy = observed, currentPolicy
 	s.allowed.Store(uint64(observed.objective.Allowed))
+	s.pushOrder.Store(s.client.planPush(observed, currentPolicy))
 	return observed, s.client.checkResidency(s.getAllowed(), observed.path)
 }
 
@@ -102,6 +106,8 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 	var progress core.Progress
 	ctx, cancel := progress.WithIdleTimeout(ctx, s.client.getSaveTimeout(chunkTimeoutMargin), errSaveTimeout)
 	defer cancel()
+	pushOrder := s.beginPush(len(data), target.Allowed)
+	target.Preferred = cmp.Or(target.Preferred, core.LocationSet(pushOrder.GetSites())) // A temporary name may match no rule.
 	// A large file can have thousands of small chunks, which a site can verify without a transfer and the bucket cannot.
 	if target.Preferred == 0 && chunk.GetOffset() >= core.MaxChunkSize && len(data) < volumeclient.MinBucketChecksumSize {
 		target.Preferred = target.Allowed.Without(core.LocationBucket)
@@ -113,6 +119,7 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
 		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
 		MayDeferOffSiteCopy: target.MayDeferOffSiteCopy,
+		Push:                pushOrder,
 		MayReplaceID:        !target.SiteOnly, // The instance of a clone at this site keeps the clone's ID.
 		MayDeferAfterOutage: func() bool { return !target.SiteOnly && !s.requiresOffSiteCopy && s.client.readOfflineMode(ctx) },
 		OnProgress: func() {
@@ -140,7 +147,7 @@ func (s *chunkStore) RecordProgress() { s.progress.Record() }
 
 // DiscardChunks implements content.Store.
 func (s *chunkStore) DiscardChunks(lease core.LeaseID, chunks []*pb.Chunk) {
-	s.client.discardChunks(lease, chunks, 0)
+	s.client.discardChunks(lease, s.addPushedSites(chunks), 0)
 }
 
 func isInline(chunk *pb.Chunk) bool { return len(chunk.GetInlineData()) == int(chunk.GetLength()) }
