@@ -170,5 +170,6 @@ func (s *server) AssembleChunk(ctx context.Context, request *pb.AssembleChunkReq
 		return nil, err
 	}
 	defer releaseEncoding(fragments)
+	s.startPush(content, request.GetPush())
 	return &pb.VolumeAcknowledgement{}, s.storeEncoded(ctx, content, fragments)
 }

@@ -62,7 +62,7 @@ func (c *testCluster) pushChunk(request volumeclient.SaveRequest, targets ...cor
 
 func TestPushedChunkCrossesToItsSiteOnce(t *testing.T) {
 	c := startCodedCluster(t, 3, 6)
-	for _, request := range []volumeclient.SaveRequest{{}, {SiteOnly: true}} {
+	for _, request := range []volumeclient.SaveRequest{{MayReplaceID: true}, {}, {SiteOnly: true}} {
 		chunk := c.pushChunk(request, van)
 		require.False(t, core.GetLocations(chunk.Chunk).Contains(van))
 		require.Empty(t, c.listHolders(van, chunk), "a pushed chunk is no instance")
