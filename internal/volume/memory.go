@@ -27,7 +27,7 @@ const (
 
 const (
 	minLinkMemory = 128 << 20
-	// The stages that wait for links take 6.75 times the link memory, and so at most 21% of the machine's.
+	// The stages that wait for links take 9.75 times the link memory, and so at most 31% of the machine's.
 	linkMemoryDivisor = 32
 )
 
