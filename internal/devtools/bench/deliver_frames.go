@@ -191,12 +191,14 @@ func (r *deliverRun) readFrame(site *siteState, clientIndex int, frame frameID, 
 }
 
 // readFrames reads frames in order on one thread, as a player does.
-func (r *deliverRun) readFrames(ctx context.Context, site *siteState, clientIndex int, frames frameRange) error {
+func (r *deliverRun) readFrames(ctx context.Context, site *siteState, clientIndex int, frames frameRange, trace *DeliveryTrace) error {
 	for offset := range frames.Count {
+		startTime := time.Now()
 		readFrame := func() error { return r.readFrame(site, clientIndex, frames.getFrame(offset), frames.Generation) }
 		if err := r.readUntilCorrect(ctx, readFrame); err != nil {
 			return err
 		}
+		trace.recordFrame(offset, time.Since(startTime))
 	}
 	return nil
 }

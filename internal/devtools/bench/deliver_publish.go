@@ -160,10 +160,15 @@ func (r *deliverRun) receiveManifest(ctx context.Context, site *siteState, clien
 			r.farm.lookUpNamedFrame(ctx, site, root, frames)
 			continue
 		}
+		trace := &DeliveryTrace{Route: site.Name, Manifest: outcome.Published.Latency}
 		if frames.Count > 1 {
+			outcome.Trace = trace
 			clientIndex = 0 // One client of each site plays all shots, so a re-render meets its caches.
 		}
-		err = cmp.Or(err, r.readFrames(ctx, site, clientIndex, frames), r.verifyVersion(ctx, script, root, frames))
+		err = cmp.Or(err, r.readFrames(ctx, site, clientIndex, frames, trace))
+		versionStartTime := time.Now()
+		err = cmp.Or(err, r.verifyVersion(ctx, script, root, frames))
+		trace.Version = time.Since(versionStartTime)
 	}
 	outcome.Delivered = newSlowestResult(time.Since(scheduledTime), err)
 	return outcome

@@ -34,6 +34,8 @@ type DeliverReport struct {
 
 	Farm   *FarmReport  `json:"farm,omitempty"`           // Nil unless the mix is MixFarm.
 	Stages *StageReport `json:"publish_stages,omitempty"` // Nil unless meta nodes serve metrics.
+	// Deliveries has the slowest site of each shot and re-render, slowest first.
+	Deliveries []DeliveryTrace `json:"deliveries,omitempty"`
 }
 
 func (r *DeliverReport) listRows() []latencyRow {
@@ -59,6 +61,7 @@ func (r *DeliverReport) WriteText(writer io.Writer) {
 	r.Load.writeText(writer)
 	fmt.Fprintf(writer, "Wrong reads: %d stale, %d torn, %d dangling\n\n", r.WrongReads.Stale, r.WrongReads.Torn, r.WrongReads.Dangling)
 	writeLatencyTable(writer, r.listRows())
+	writeDeliveryTraces(writer, r.Deliveries)
 	if r.Farm != nil {
 		r.Farm.writeText(writer)
 	}

@@ -66,6 +66,8 @@ type publishOutcome struct {
 	Script      slowestResult `json:"script,omitzero"`
 	Published   slowestResult `json:"published,omitzero"`
 	Delivered   slowestResult `json:"delivered,omitzero"`
+	// Trace is that of the slowest site, if the manifest names a shot.
+	Trace *DeliveryTrace `json:"trace,omitempty"`
 
 	publishRoute
 	ScheduledTime time.Time  `json:"scheduled_time,omitzero"` // Set by the publisher.
@@ -92,6 +94,9 @@ func (r *publishRecorder) addOutcome(manifestName string, other publishOutcome) 
 	if other.Published.Latency > outcome.Published.Latency {
 		outcome.Reader = other.Reader
 	}
+	if other.Delivered.Latency > outcome.Delivered.Latency {
+		outcome.Trace = other.Trace
+	}
 	outcome.Spans = append(outcome.Spans, other.Spans...)
 	outcome.Script.addResult(other.Script)
 	outcome.Published.addResult(other.Published)
@@ -116,6 +121,7 @@ func (r *publishRecorder) fillReport(report *DeliverReport) {
 	}
 	report.Publish, report.PublishOverFloor = publish.buildSummary(), publishOverFloor.buildSummary()
 	report.PublishScript, report.Stages = script.buildSummary(), buildStageReport(r.outcomes)
+	report.Deliveries = listDeliveryTraces(r.outcomes)
 	report.FrameDelivery = deliveries[manifestOfFrame].buildSummary()
 	report.ShotDelivery = deliveries[manifestOfShot].buildSummary()
 	report.RerenderDelivery = deliveries[manifestOfRerender].buildSummary()

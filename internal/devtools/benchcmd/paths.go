@@ -1,6 +1,8 @@
 package benchcmd
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
@@ -20,15 +22,20 @@ site. It runs du, ls and python3, and replaces the policy of a dev cluster.`,
 	targetFlags := addBenchTargetFlags(command)
 	names := command.Flags().StringSlice("work", bench.ListPathsWorkloads(), "`NAMES` of the workloads to run")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := console.StartProgress(command, "Measuring")
-			report, err := bench.RunPaths(command.Context(), target, *names)
-			progress.Stop()
-			if err != nil {
-				return err
-			}
-			return console.PrintReport(command, report, report.WriteText)
-		})
+		return runFigureWorkloads(command, targetFlags, bench.RunPaths, *names)
 	}
 	return command
+}
+
+// runFigureWorkloads calls run with the names of workloads, and prints its figures.
+func runFigureWorkloads(command *cobra.Command, targetFlags *benchTargetFlags, run func(context.Context, bench.Target, []string) (*bench.PathsReport, error), names []string) error {
+	return targetFlags.runOnTarget(command, func(target bench.Target) error {
+		progress := console.StartProgress(command, "Measuring")
+		report, err := run(command.Context(), target, names)
+		progress.Stop()
+		if err != nil {
+			return err
+		}
+		return console.PrintReport(command, report, report.WriteText)
+	})
 }
