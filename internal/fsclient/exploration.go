@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/pattern"
 	"github.com/tallowmere/shotfs/internal/fsclient/sequence"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -20,8 +21,8 @@ func (c *Client) exploreAroundFile(entry *Entry) {
 		return
 	}
 	c.getExplorer().RecordRead(entry.Link.Parent, file)
-	for byteRange := range listRanges(entry, file.Size-1, file.Size) {
-		if core.LocationSet(byteRange.Chunk.GetLocations()).Contains(c.options.Site.Location()) {
+	for _, byteRange := range listChunkRanges(entry, pattern.Range{Start: file.Size - 1, End: file.Size}) {
+		if c.isAtSite(byteRange.Chunk) {
 			return
 		}
 		go func() {
@@ -64,5 +65,5 @@ func (t treeFetcher) ListDirectory(directory core.InodeID) (listing sequence.Lis
 
 // FetchFiles implements sequence.Tree.
 func (t treeFetcher) FetchFiles(directory core.InodeID, names []string) {
-	directoryFetcher{t.client, directory}.FetchFiles(t.client.lifetime, names)
+	directoryFetcher{t.client, directory}.FetchFiles(t.client.lifetime, sequence.FetchRequest{Names: names})
 }

@@ -2,120 +2,131 @@ package fsclient
 
 import (
 	"context"
-	"iter"
 	"log/slog"
+	"slices"
 	"sort"
 	"sync"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/pattern"
 	"github.com/tallowmere/shotfs/internal/fsclient/prefetch"
+	"github.com/tallowmere/shotfs/internal/fsclient/sequence"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
-	// A run of adjacent reads becomes sequential at this length: sooner from the
-	// start of the file, where a tile reader reads only its header.
-	minRunLengthFromStart = 256 << 10
-	minRunLength          = 2 << 20
-	// The window is this many times the length of the run so far.
-	windowFactorFromStart = 64
-	windowFactor          = 2
-	// maxReorderDistance is how far the kernel's concurrent read-ahead requests
-	// may be from the end of a sequential run and still continue it.
-	maxReorderDistance = 4 << 20
-
-	// maxMemoryWindow is how far ahead they are brought into the client's memory.
+	// maxMemoryWindow is how far ahead of a reader chunks are brought into the client's memory.
 	maxMemoryWindow = 32 << 20
-	// maxWindowChunkCount bounds both windows in a file of small chunks.
+	// maxWindowChunkCount bounds the windows in a file of small chunks.
 	maxWindowChunkCount = content.MaxConcurrentReadCount
 
 	// A file with this many more chunks than its size needs was built by appends, so it is no tiled image.
 	minFragmentCount = 8
 )
 
-// readAhead follows the reads of one open file. Until they form a long enough
-// run it fetches nothing, so that a tile reader moves only the blocks that it reads.
+// readAhead follows the reads of one open file, and fetches what package pattern predicts from them.
 type readAhead struct {
-	mutex              sync.Mutex
-	runStart, runEnd   int64
-	memoryEnd, siteEnd int64 // Where the requested windows end.
-	readBytes          int64
-	// expectsWholeFile holds for the next file of a sequence, and for a log that is read from its start.
-	expectsWholeFile bool
-	ctx              context.Context // Bounds the fetches; created by the first.
-	cancel           context.CancelFunc
+	mutex     sync.Mutex
+	footprint *pattern.Footprint // Nil before the first read.
+	tracker   pattern.Tracker
+	version   *pb.Version // That of layout.
+	layout    pattern.Layout
+	// expected is whole for the next file of a sequence, and for a log that is read from its start.
+	expected       sequence.Expectation
+	expectedRanges content.RangeSet // The parts of expected.
+	isSequential   bool             // The file has been read sequentially from its start.
+	declined       []declinedRange
+	denseCount     int             // The declined ranges that were needed after all.
+	ctx            context.Context // Bounds the fetches; created by the first.
+	cancel         context.CancelFunc
 }
 
 // recordRead is called before each read of entry's version.
 func (r *readAhead) recordRead(client *Client, entry *Entry, offset, length int64) {
-	size := int64(entry.Inode.GetVersion().GetSize())
-	end := min(offset+length, size)
-	if offset >= end {
+	version := entry.Inode.GetVersion()
+	size := int64(version.GetSize())
+	read := pattern.Range{Start: offset, End: min(offset+length, size)}
+	if read.Start >= read.End {
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.readBytes == 0 {
-		r.expectsWholeFile = client.beginSequenceFile(entry) || offset == 0 && countFragments(entry.Inode.GetVersion()) >= minFragmentCount
+	if r.version != version {
+		r.version, r.layout = version, pattern.NewLayout(version)
 	}
-	if threshold := size - size/4; r.readBytes < threshold && r.readBytes+end-offset >= threshold {
-		client.finishSequenceFile(entry)
+	if r.footprint == nil {
+		r.beginFile(client, entry, read)
 	}
-	r.readBytes += end - offset
-	if window := r.extendRun(offset, end, client.prefetches.MaxWindow); window > 0 && end < size {
-		r.requestWindows(client, entry, window)
+	r.completeDeclinedRange(client, entry, read)
+	if r.footprint.RecordRead(read) {
+		client.exploreAroundFile(entry)
 	}
-	if r.expectsWholeFile {
-		client.preloadSuccessors(entry.Link, min(maxMemoryWindow, client.getMemoryWindow())-(size-end))
-	}
-}
-
-// extendRun records a read and returns how many bytes to fetch beyond the run.
-func (r *readAhead) extendRun(offset, end, maxWindow int64) (window int64) {
-	tolerance := min(r.runEnd-r.runStart, maxReorderDistance)
-	if tolerance < minRunLengthFromStart/2 {
-		tolerance = 0
-	}
-	if offset < r.runStart || offset > r.runEnd+tolerance {
-		r.runStart, r.runEnd = offset, offset
-		if isRequested := offset <= r.memoryEnd && offset >= r.memoryEnd-maxMemoryWindow; !isRequested {
-			r.memoryEnd, r.siteEnd = 0, 0
+	if positions := r.layout.ConvertToPositions(read); positions.Start < positions.End && len(r.expectedRanges.Intersect(read)) == 0 {
+		r.fetchPrediction(client, entry, r.tracker.RecordRead(positions, r.computeLimits(client, read), r.expected.IsWhole))
+		if !r.isSequential && !r.expected.IsKnown() && r.tracker.IsSequentialFromStart() {
+			r.isSequential = true
+			client.predictPlayback(entry)
 		}
 	}
-	r.runEnd = max(r.runEnd, end)
-	switch length := r.runEnd - r.runStart; {
-	case r.expectsWholeFile:
-		return maxWindow
-	case r.runStart == 0 && length >= minRunLengthFromStart:
-		return min(windowFactorFromStart*length, maxWindow)
-	case length >= minRunLength:
-		return min(windowFactor*length, maxWindow)
+	if r.expected.IsWhole {
+		client.preloadSuccessors(entry.Link, min(maxMemoryWindow, client.getMemoryWindow())-(size-read.End))
 	}
-	return 0
 }
 
-func (r *readAhead) requestWindows(client *Client, entry *Entry, window int64) {
+func (r *readAhead) beginFile(client *Client, entry *Entry, read pattern.Range) {
+	size := int64(r.version.GetSize())
+	r.footprint = pattern.NewFootprint(size)
+	r.expected = client.beginSequenceFile(entry, r.footprint)
+	r.expected.IsWhole = r.expected.IsWhole || read.Start == 0 && countFragments(r.version) >= minFragmentCount
+	if !r.expected.IsWhole && r.expected.Parts != nil {
+		r.expectedRanges = r.expected.Parts.ListRanges(size)
+		client.fetchToMemory(r.getContext(client), listChunkRanges(entry, r.expectedRanges...))
+	}
+}
+
+// computeLimits shortens the windows to maxWindowChunkCount chunks, if that many are near read.
+func (r *readAhead) computeLimits(client *Client, read pattern.Range) pattern.Limits {
+	limits := pattern.Limits{Size: r.layout.Size, NearWindow: min(maxMemoryWindow, client.getMemoryWindow()), FarWindow: client.prefetches.MaxWindow}
+	if chunks := r.version.GetChunks(); len(chunks) > maxWindowChunkCount {
+		first := min(findChunkAfter(chunks, read.End), len(chunks)-maxWindowChunkCount-1)
+		span := r.layout.ConvertToPositions(pattern.Range{Start: int64(chunks[first].GetOffset()), End: int64(chunks[first+maxWindowChunkCount].GetOffset())})
+		limits.FarWindow = min(limits.FarWindow, span.End-span.Start)
+	}
+	return limits
+}
+
+func (r *readAhead) fetchPrediction(client *Client, entry *Entry, prediction pattern.Prediction) {
+	listPredictedRanges := func(predicted []pattern.Range) (ranges []chunkcache.Range) {
+		for _, positions := range predicted {
+			ranges = append(ranges, listChunkRanges(entry, r.layout.ConvertToOffsets(positions))...)
+		}
+		if prediction.IsBackward {
+			slices.Reverse(ranges)
+		}
+		return ranges
+	}
+	if len(prediction.Near)+len(prediction.Far) > 0 {
+		client.fetchToMemory(r.getContext(client), listPredictedRanges(prediction.Near))
+		client.fetchToSite(r.getContext(client), listPredictedRanges(prediction.Far))
+	}
+}
+
+func (r *readAhead) getContext(client *Client) context.Context {
 	if r.ctx == nil {
 		r.ctx, r.cancel = context.WithCancel(client.lifetime)
 	}
-	memoryEnd, siteEnd := roundUpToChunk(r.runEnd+min(window, maxMemoryWindow, client.getMemoryWindow())), roundUpToChunk(r.runEnd+window)
-	limit := findWindowLimit(entry.Inode.GetVersion(), r.runEnd, maxWindowChunkCount)
-	memoryEnd, siteEnd = min(memoryEnd, limit), min(siteEnd, limit)
-	client.fetchToMemory(r.ctx, entry, max(r.memoryEnd, r.runEnd), memoryEnd)
-	client.fetchToSite(r.ctx, entry, max(r.siteEnd, memoryEnd), siteEnd)
-	r.memoryEnd, r.siteEnd = max(r.memoryEnd, memoryEnd), max(r.siteEnd, siteEnd)
-}
-
-func roundUpToChunk(offset int64) int64 {
-	return (offset + core.MaxChunkSize - 1) / core.MaxChunkSize * core.MaxChunkSize
+	return r.ctx
 }
 
 // stop cancels the fetches that have not finished.
 func (r *readAhead) stop() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.footprint != nil {
+		r.footprint.RecordClose()
+	}
 	if r.cancel != nil {
 		r.cancel()
 	}
@@ -143,35 +154,40 @@ func findWindowLimit(version *pb.Version, start int64, chunkCount int) int64 {
 	return int64(version.GetSize())
 }
 
-// listRanges yields the parts of stored chunks between two offsets of entry's version.
-func listRanges(entry *Entry, start, end int64) iter.Seq[chunkcache.Range] {
-	return func(yield func(chunkcache.Range) bool) {
-		chunks := entry.Inode.GetVersion().GetChunks()
-		for _, chunk := range chunks[max(findChunkAfter(chunks, start)-1, 0):] {
-			offset, stop := max(start-int64(chunk.GetOffset()), 0), min(end-int64(chunk.GetOffset()), int64(chunk.GetLength()))
-			if stop <= 0 {
-				return
+// listChunkRanges returns the parts of stored chunks within ranges of entry's version.
+func listChunkRanges(entry *Entry, ranges ...pattern.Range) (chunkRanges []chunkcache.Range) {
+	chunks := entry.Inode.GetVersion().GetChunks()
+	for _, r := range ranges {
+		for _, chunk := range chunks[max(findChunkAfter(chunks, r.Start)-1, 0):] {
+			offset, end := max(r.Start-int64(chunk.GetOffset()), 0), min(r.End-int64(chunk.GetOffset()), int64(chunk.GetLength()))
+			if end <= 0 {
+				break
 			}
-			if offset < stop && !isInline(chunk) && !yield(chunkcache.Range{Chunk: chunk, Allowed: entry.allowed, Offset: int(offset), Length: int(stop - offset)}) {
-				return
+			if offset < end && !isInline(chunk) {
+				chunkRanges = append(chunkRanges, chunkcache.Range{Chunk: chunk, Allowed: entry.allowed, Offset: int(offset), Length: int(end - offset)})
 			}
 		}
 	}
+	return chunkRanges
 }
 
-// fetchToMemory starts loading a range of a file into the memory cache.
-func (c *Client) fetchToMemory(ctx context.Context, entry *Entry, start, end int64) {
-	for byteRange := range listRanges(entry, start, end) {
+func (c *Client) isAtSite(chunk *pb.Chunk) bool {
+	return core.GetLocations(chunk).Contains(c.options.Site.Location())
+}
+
+// fetchToMemory starts loading ranges into the memory cache.
+func (c *Client) fetchToMemory(ctx context.Context, ranges []chunkcache.Range) {
+	for _, byteRange := range ranges {
 		go func() { logFetchError(c.cache.Preload(ctx, byteRange)) }()
 	}
 }
 
-// fetchToSite queues a range of a file to be brought over the WAN into the volumes' cache.
-func (c *Client) fetchToSite(ctx context.Context, entry *Entry, start, end int64) {
+// fetchToSite queues ranges to be brought over the WAN into the volumes' cache.
+func (c *Client) fetchToSite(ctx context.Context, ranges []chunkcache.Range) {
 	var transfers []prefetch.Transfer
-	for r := range listRanges(entry, start, end) {
-		if sources := core.GetLocations(r.Chunk); !sources.Contains(c.options.Site.Location()) {
-			transfers = append(transfers, prefetch.Transfer{Sources: sources, Length: int64(r.Length), Run: func(ctx context.Context) {
+	for _, r := range ranges {
+		if !c.isAtSite(r.Chunk) {
+			transfers = append(transfers, prefetch.Transfer{Sources: core.GetLocations(r.Chunk), Length: int64(r.Length), Run: func(ctx context.Context) {
 				logFetchError(c.volumes.PrefetchRange(ctx, r.Chunk, r.Allowed, r.Offset, r.Length))
 			}})
 		}

@@ -96,3 +96,45 @@ func BenchmarkIdleClient(b *testing.B) {
 	}
 	b.ReportMetric((measureMemory()-initialMemory)/float64(b.N), "bytes/client")
 }
+
+func TestTwoExtentsOfASparseFileFetchTheOthers(t *testing.T) {
+	const extentCount = 8
+	f, data := newFixture(t), coretest.GenerateData(core.BlockSize)
+	getOffset := func(index int64) int64 { return (index*index + 1) * 2 * core.MaxChunkSize }
+	f.writer.writeFile("sparse", nil)
+	written := f.writer.openFile("sparse", OpenOptions{Write: true})
+	for index := range int64(extentCount) {
+		require.NoError(t, written.WriteAt(t.Context(), data, getOffset(index)))
+	}
+	require.NoError(t, written.Sync(t.Context()))
+	fetchedBytes, file := f.neighbor.countFetchedBytes(), f.neighbor.openFile("sparse", OpenOptions{})
+	for index := range int64(2) {
+		_, err := file.ReadAt(t.Context(), make([]byte, len(data)), getOffset(index))
+		require.NoError(t, err)
+	}
+	waitForCount(t, fetchedBytes, extentCount*core.BlockSize)
+}
+
+func TestOnlyAnIsolatedRemoteReadAroundOfAPageFaultIsDeclined(t *testing.T) {
+	const length, offset = 1 << 20, 20<<20 + core.BlockSize
+	f := newFixture(t)
+	f.writer.writeFile("volume", coretest.GenerateData(minReadAroundFileSize))
+	isPageFault := func() bool { return true }
+	require.False(t, f.neighbor.openFile("volume", OpenOptions{}).DeclineReadAround(offset, length, isPageFault), "the site holds the file")
+
+	fetchedBytes, file := f.remote.countFetchedBytes(), f.remote.openFile("volume", OpenOptions{})
+	for _, chunk := range file.base.Inode.GetVersion().GetChunks() { // The off-site copy is at this site.
+		chunk.Locations = uint64(core.GetLocations(chunk).Without(f.remote.options.Site.Location()))
+	}
+	require.False(t, file.DeclineReadAround(offset, length, func() bool { return false }))
+	require.True(t, file.DeclineReadAround(offset, length, isPageFault))
+	readPage := func(offset int64) {
+		_, err := file.ReadAt(t.Context(), make([]byte, 4096), offset)
+		require.NoError(t, err)
+	}
+	readPage(offset + length/2)
+	require.EqualValues(t, core.BlockSize, fetchedBytes.Load())
+	require.False(t, file.DeclineReadAround(offset+length/2, length, isPageFault), "a read is near it")
+	readPage(offset)
+	waitForCount(t, fetchedBytes, length)
+}

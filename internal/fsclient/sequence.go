@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/pattern"
 	"github.com/tallowmere/shotfs/internal/fsclient/sequence"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -50,10 +51,11 @@ func (c *Client) getPredictors(link Link) (predictors []*sequence.Predictor) {
 	if keys[0].pattern != "" {
 		keys = append(keys, sequenceKey{directory: link.Parent})
 	}
+	windows := sequence.Windows{InitialBytes: c.prefetches.InitialWindow, MaxBytes: c.prefetches.MaxWindow, MaxFileCount: maxWindowFileCount}
 	for _, key := range keys {
 		predictor, ok := table.predictors.Get(key)
 		if !ok {
-			predictor = sequence.NewPredictor(c.lifetime, directoryFetcher{c, link.Parent}, key.pattern != "")
+			predictor = sequence.NewPredictor(c.lifetime, directoryFetcher{c, link.Parent}, windows, key.pattern != "")
 			table.predictors.Add(key, predictor)
 		}
 		predictors = append(predictors, predictor)
@@ -61,27 +63,25 @@ func (c *Client) getPredictors(link Link) (predictors []*sequence.Predictor) {
 	return predictors
 }
 
-// getMaxWindow returns how many files like entry may be fetched ahead.
-func (c *Client) getMaxWindow(entry *Entry) int {
-	return int(min(c.prefetches.MaxWindow/int64(entry.Inode.GetVersion().GetSize()), maxWindowFileCount))
-}
-
-// beginSequenceFile reports the first read of a file, and returns whether it is likely to be read whole.
-func (c *Client) beginSequenceFile(entry *Entry) bool {
+// beginSequenceFile reports the first read of a file, whose reads footprint will record.
+func (c *Client) beginSequenceFile(entry *Entry, footprint *pattern.Footprint) (expected sequence.Expectation) {
+	visit := sequence.Visit{Name: entry.Link.Name, VersionID: entry.Inode.GetVersion().GetId(), Footprint: footprint}
 	for _, predictor := range c.getPredictors(entry.Link) {
-		if c.sequences.companions.BeginFrame(predictor, entry.Link.Name, c.getMaxWindow(entry)) {
-			return true
+		if expected.IsKnown() {
+			predictor.RecordFile(visit)
+		} else {
+			expected = c.sequences.companions.BeginFrame(predictor, visit)
 		}
 	}
-	return false
+	return expected
 }
 
-// finishSequenceFile reports that most of a file has been read.
-func (c *Client) finishSequenceFile(entry *Entry) {
-	c.exploreAroundFile(entry)
-	for _, predictor := range c.getPredictors(entry.Link) {
-		predictor.FinishFile(entry.Link.Name)
-		c.sequences.companions.FinishFrame(predictor, entry.Link.Name, c.getMaxWindow(entry))
+// predictPlayback reports that a file which no sequence predicted is being read from its start.
+// Smaller frames than a chunk leave the link idle anyway.
+func (c *Client) predictPlayback(entry *Entry) {
+	version := entry.Inode.GetVersion()
+	if predictors := c.getPredictors(entry.Link); len(predictors) > 0 && version.GetSize() > core.MaxChunkSize && !c.isAtSite(version.GetChunks()[0]) {
+		c.sequences.companions.PredictPlayback(predictors[0], entry.Link.Name)
 	}
 }
 
@@ -101,30 +101,59 @@ func (d directoryFetcher) ListNames(ctx context.Context, afterName string, limit
 	return names
 }
 
-// FetchFiles implements sequence.Directory. It fetches at most MaxWindow
-// bytes, in case the files are much larger than those read so far.
-func (d directoryFetcher) FetchFiles(ctx context.Context, names []string) {
+// lookUpFiles returns the entries that exist and may be read at this site, and the version ID of each name.
+func (d directoryFetcher) lookUpFiles(ctx context.Context, names []string) (entries []*Entry, versionIDs []uint64) {
 	queries := make([]*pb.Query, len(names))
 	for position, name := range names {
 		queries[position] = Link{d.directory, name}.newLookupQuery()
 	}
 	answers, index, err := d.client.meta.Query(ctx, queries...)
 	logFetchError(err)
-	budget := d.client.prefetches.MaxWindow
-	var preloaded []*Entry
 	for position, answer := range answers {
-		entry, err := decodeEntry(Link{d.directory, names[position]}, answer, index)
-		if err != nil || d.client.checkResidency(entry.allowed, "") != nil {
+		versionIDs = append(versionIDs, answer.GetInode().GetVersion().GetId())
+		if entry, err := decodeEntry(Link{d.directory, names[position]}, answer, index); err == nil && d.client.checkResidency(entry.allowed, "") == nil {
+			entries = append(entries, entry)
+		}
+	}
+	return entries, versionIDs
+}
+
+// LookUpVersions implements sequence.Directory.
+func (d directoryFetcher) LookUpVersions(ctx context.Context, names []string) []uint64 {
+	_, versionIDs := d.lookUpFiles(ctx, names)
+	return versionIDs
+}
+
+// FetchFiles implements sequence.Directory. It fetches at most the largest
+// window, in case the files are much larger than those read so far.
+func (d directoryFetcher) FetchFiles(ctx context.Context, request sequence.FetchRequest) []uint64 {
+	entries, versionIDs := d.lookUpFiles(ctx, request.Names)
+	budget := d.client.prefetches.MaxWindow
+	var fetchedBytes int64
+	var preloaded []*Entry
+	for _, entry := range entries {
+		version := entry.Inode.GetVersion()
+		size := findWindowLimit(version, 0, maxWindowChunkCount/len(request.Names))
+		if request.MaxBytes > 0 && fetchedBytes+size > request.MaxBytes {
 			continue
 		}
-		size := min(findWindowLimit(entry.Inode.GetVersion(), 0, maxWindowChunkCount/len(names)), budget)
-		budget -= size
+		ranges := []pattern.Range{{End: min(size, budget-fetchedBytes)}}
+		if request.Parts != nil {
+			ranges = request.Parts.ListRanges(int64(version.GetSize()))
+		}
+		byteCount := pattern.CountBytes(ranges)
+		if byteCount > budget-fetchedBytes {
+			continue
+		}
+		fetchedBytes += byteCount
 		prefetchedFileCount.Inc()
-		if size*maxWindowFileCount <= d.client.getMemoryWindow() {
-			d.client.fetchToMemory(ctx, entry, 0, size)
+		if byteCount*maxWindowFileCount <= d.client.getMemoryWindow() || request.MaxBytes > 0 {
+			d.client.fetchToMemory(ctx, listChunkRanges(entry, ranges...))
 		} else {
-			d.client.fetchToSite(ctx, entry, 0, size)
-			d.client.upcoming.appendFile(ctx, entry)
+			d.client.fetchToSite(ctx, listChunkRanges(entry, ranges...))
+			if request.Parts == nil {
+				d.client.upcoming.appendFile(ctx, entry)
+			}
 		}
 		if isCacheable(entry.Inode) {
 			preloaded = append(preloaded, entry)
@@ -133,4 +162,5 @@ func (d directoryFetcher) FetchFiles(ctx context.Context, names []string) {
 	if d.client.entries != nil && len(preloaded) >= minPreloadCount {
 		go d.client.entries.preloadEntries(ctx, preloaded)
 	}
+	return versionIDs
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tallowmere/shotfs/internal/fsclient/pattern"
 )
 
 const (
@@ -62,8 +64,8 @@ func (c *Client) preloadSuccessors(link Link, byteCount int64) {
 	file, _ := t.files.Peek(link)
 	for count := 0; count < maxSuccessorCount && byteCount > 0 && file.next != nil; count++ {
 		file = file.next
-		end := min(findWindowLimit(file.entry.Inode.GetVersion(), 0, maxWindowChunkCount/maxSuccessorCount), roundUpToChunk(byteCount))
-		c.fetchToMemory(file.ctx, file.entry, file.requestedEnd, end)
+		end := min(findWindowLimit(file.entry.Inode.GetVersion(), 0, maxWindowChunkCount/maxSuccessorCount), pattern.RoundUpToChunk(byteCount))
+		c.fetchToMemory(file.ctx, listChunkRanges(file.entry, pattern.Range{Start: file.requestedEnd, End: end}))
 		file.requestedEnd, byteCount = max(file.requestedEnd, end), byteCount-int64(file.entry.Inode.GetVersion().GetSize())
 	}
 }

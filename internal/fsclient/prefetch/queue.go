@@ -18,8 +18,8 @@ const (
 	// The bounds of the largest window. The lower one covers a reader's pauses on a short link.
 	minMaxWindow = 256 << 20
 	maxMaxWindow = 8 << 30
-	// cacheShareDivisor keeps a window within the probationary part of the site's cache. See package diskcache.
-	cacheShareDivisor = 8
+	// cacheShareDivisor keeps a window, and as many bytes just read, within the probationary fifth of the site's cache.
+	cacheShareDivisor = 12
 	// A link carries transfers of linkLimitFactor times its bandwidth-delay product, and of volumeQueueBytes
 	// more, which cover the volumes' own latency. More would only queue ahead of demanded reads.
 	linkLimitFactor  = 1.5

@@ -4,207 +4,241 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/tallowmere/shotfs/internal/fsclient/pattern"
 )
 
 const (
-	// The window starts at initialWindow files, or an eighth of its maximum, and doubles with
-	// each correct prediction. Past slowStartLimit it never exceeds the number of files read,
-	// so that the reader of a short shot does not fetch many shots beyond its end.
-	initialWindow  = 4
-	slowStartLimit = 64
-	// maxFrameStep is the largest difference of frame numbers that forms a sequence.
-	maxFrameStep = 16
 	// minAscendingCount is how many names must ascend before the directory is listed to test for its order.
 	minAscendingCount = 2
 	// maxSkipCount is how many entries a reader in directory order may skip.
 	maxSkipCount = 4
-	// maxUnfinishedCount is how many files may be begun, by the threads of one
-	// reader, before one of them is finished. Readers of headers exceed it.
+	// maxUnfinishedCount is how many files may be begun, by the threads of one reader, before one of them is finished.
 	maxUnfinishedCount = 32
+	// minPartialCount files that were closed unfinished end the prediction of whole files.
+	minPartialCount = 2
+	// maxReaderCount is the number of readers that may interleave their reads of one sequence.
+	maxReaderCount = 4
+	// frameStepCount equal steps make a sequence. For whole frames in ascending order one suffices.
+	frameStepCount = 2
 )
+
+// FetchRequest names the files to fetch.
+type FetchRequest struct {
+	Names []string
+	Parts pattern.Parts // Nil selects whole files.
+	// MaxBytes, unless it is zero, skips each file that would take the total above it.
+	MaxBytes int64
+}
 
 // Directory is the directory that a Predictor reads ahead in. Failures give empty results.
 type Directory interface {
 	// ListNames returns up to limit names that follow afterName in bytewise order.
 	ListNames(ctx context.Context, afterName string, limit int) []string
-	// FetchFiles starts fetching those of the named files that exist. The fetches end with ctx.
-	FetchFiles(ctx context.Context, names []string)
+	// LookUpVersions returns the version ID of each file, or zero if it does not exist.
+	LookUpVersions(ctx context.Context, names []string) []uint64
+	// FetchFiles is LookUpVersions that also starts fetching the files. The fetches end with ctx.
+	FetchFiles(ctx context.Context, request FetchRequest) []uint64
 }
 
-// Predictor follows one reader that reads whole files in order, and fetches ahead
-// of it. It is safe for concurrent use, and its methods never block.
+// Visit is one open of a file that has been read.
+type Visit struct {
+	Name      string
+	VersionID uint64
+	*pattern.Footprint
+}
+
+func (v Visit) isWhole() bool {
+	isWhole, _ := v.GetState()
+	return isWhole
+}
+
+// Expectation is how a file is likely to be read. It is zero if that is unknown.
+type Expectation struct {
+	IsWhole bool
+	Parts   pattern.Parts
+
+	isPrefetched bool // The file's version was predicted.
+	// newStep is the difference of frame numbers, if this file is the first to confirm a prediction.
+	newStep int
+}
+
+// IsKnown reports whether e expects anything.
+func (e Expectation) IsKnown() bool { return e.IsWhole || e.Parts != nil }
+
+// Predictor follows the readers of one sequence, and fetches ahead of them.
+// It is safe for concurrent use, and its methods never block.
 type Predictor struct {
 	lifetime   context.Context
 	directory  Directory
+	windows    Windows
 	isNumbered bool // It follows frame numbers rather than directory order.
 
-	mutex           sync.Mutex
-	lastName        string // The file that was finished last.
-	lastStep        int
-	ascendingCount  int
-	unfinishedCount int
-	current         *prediction
-}
-
-// prediction is a run of names that the reader is expected to open.
-type prediction struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	// listNext returns count names that follow afterName.
-	listNext func(afterName string, count int) []string
-
-	names       []string // The last one is the frontier.
-	nextIndex   int      // The index in names after the farthest file that was begun.
-	window      int
-	hitCount    int
-	isExtending bool
-	isExhausted bool
+	mutex          sync.Mutex
+	visits         []Visit // Both lists end with the most recent.
+	predictions    []*prediction
+	ascendingCount int
 }
 
 // NewPredictor returns a predictor of the frames of one pattern if isNumbered,
 // and otherwise of the whole directory. Its fetches end with lifetime.
-func NewPredictor(lifetime context.Context, directory Directory, isNumbered bool) *Predictor {
-	return &Predictor{lifetime: lifetime, directory: directory, isNumbered: isNumbered}
+func NewPredictor(lifetime context.Context, directory Directory, windows Windows, isNumbered bool) *Predictor {
+	return &Predictor{lifetime: lifetime, directory: directory, windows: windows, isNumbered: isNumbered}
 }
 
-// Stop cancels the fetches of the current prediction.
+// Stop cancels the fetches of all predictions.
 func (p *Predictor) Stop() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.cancelPrediction()
+	p.cancelPredictions(func(*prediction) bool { return true })
 }
 
-// FinishFile reports that most of a file has been read.
-func (p *Predictor) FinishFile(name string) {
+// RecordFile is BeginFile for a file that another predictor expects.
+func (p *Predictor) RecordFile(visit Visit) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastName, p.unfinishedCount = name, 0
+	p.recordVisit(visit)
 }
 
-// BeginFile reports the first read of a file, and returns whether the file
-// continues the sequence. If so, up to maxWindow of its successors are fetched.
-func (p *Predictor) BeginFile(name string, maxWindow int) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.unfinishedCount++
-	if p.lastName == "" || p.unfinishedCount > maxUnfinishedCount {
-		return false
+// recordVisit counts a file once if a reader opens it again, as many do after its header.
+func (p *Predictor) recordVisit(visit Visit) {
+	if index := p.findRecentVisit(visit); index < 0 {
+		p.visits = pattern.AppendBounded(p.visits, visit, maxUnfinishedCount)
+	} else if !p.visits[index].isWhole() {
+		p.visits[index] = visit
 	}
-	if p.current != nil {
-		if index := slices.Index(p.current.names, name); index >= 0 {
-			p.advanceWindow(index, maxWindow)
-			return true
+}
+
+func (p *Predictor) findRecentVisit(visit Visit) int {
+	for index := max(len(p.visits)-maxReaderCount, 0); index < len(p.visits); index++ {
+		if p.visits[index].Name == visit.Name && p.visits[index].VersionID == visit.VersionID {
+			return index
 		}
 	}
-	if p.isNumbered {
-		return p.detectFrameStep(name, maxWindow)
+	return -1
+}
+
+// BeginFile reports the first read of a file. If the file continues the sequence, its successors are fetched.
+func (p *Predictor) BeginFile(visit Visit) Expectation {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	defer p.recordVisit(visit)
+	expected := p.inferExpectation()
+	if p.findRecentVisit(visit) >= 0 {
+		return Expectation{}
 	}
+	for _, current := range slices.Backward(p.predictions) {
+		if index := current.findUnreadFile(visit.Name); index >= 0 {
+			return p.confirmPrediction(current, index, visit, expected)
+		}
+	}
+	if !expected.IsKnown() {
+		return Expectation{}
+	}
+	if !p.isNumbered {
+		p.detectAscendingNames(visit.Name, expected.Parts)
+		return Expectation{}
+	}
+	if expected.newStep = p.detectFrameStep(visit.Name, expected.IsWhole); expected.newStep == 0 {
+		return Expectation{}
+	}
+	p.startPrediction(visit.Name, expected.newStep, expected.Parts, 1)
+	return expected
+}
+
+// inferExpectation expects the next file to be read as the last ones were.
+func (p *Predictor) inferExpectation() Expectation {
+	partialCount := 0
+	for _, visit := range slices.Backward(p.visits) {
+		isWhole, isClosed := visit.GetState()
+		if isWhole {
+			return Expectation{IsWhole: true}
+		}
+		if isClosed {
+			partialCount++
+		}
+		if partialCount == minPartialCount {
+			break
+		}
+	}
+	if count := len(p.visits); count >= 2 {
+		return Expectation{Parts: pattern.FindCommonParts(p.visits[count-2].Footprint, p.visits[count-1].Footprint)}
+	}
+	return Expectation{}
+}
+
+// confirmPrediction advances current, whose file at index is that of visit. If it has fetched another version of
+// that file, or other parts than expected, its other files are probably wrong too, and it starts again.
+func (p *Predictor) confirmPrediction(current *prediction, index int, visit Visit, expected Expectation) Expectation {
+	file := current.files[index]
+	file.isBegun = true
+	isOutdated := file.isLookedUp && file.versionID != visit.VersionID
+	hasOtherParts := (current.parts == nil) != expected.IsWhole || !current.parts.ResemblesParts(expected.Parts, visit.GetSize())
+	if isOutdated || hasOtherParts {
+		p.cancelPredictions(func(other *prediction) bool { return other == current })
+		if expected.IsKnown() {
+			p.startPrediction(visit.Name, current.step, expected.Parts, 1)
+			expected.newStep = current.step
+		}
+		return expected
+	}
+	if current.isUnconfirmed {
+		current.isUnconfirmed, expected.newStep = false, current.step
+	}
+	p.predictions = append(slices.DeleteFunc(p.predictions, func(other *prediction) bool { return other == current }), current)
+	p.advanceWindow(current, index)
+	expected.isPrefetched = true
+	return expected
+}
+
+// detectFrameStep returns the step of the progression of frame numbers that name continues, or zero.
+func (p *Predictor) detectFrameStep(name string, isWhole bool) int {
+	var numbers []int64
+	for _, visit := range p.visits[max(len(p.visits)-pattern.HistoryLength, 0):] {
+		frame, _ := ParseFrame(visit.Name)
+		numbers = append(numbers, int64(frame.Number))
+	}
+	frame, _ := ParseFrame(name)
+	if isWhole && slices.Contains(numbers[max(len(numbers)-maxReaderCount, 0):], int64(frame.Number-1)) {
+		return 1
+	}
+	step, _, _ := pattern.FindStride(append(numbers, int64(frame.Number)), frameStepCount, 0)
+	return int(step)
+}
+
+func (p *Predictor) detectAscendingNames(name string, parts pattern.Parts) {
+	previousName := p.visits[len(p.visits)-1].Name
 	p.ascendingCount++
-	if name <= p.lastName {
+	if name <= previousName {
 		p.ascendingCount = 0
 	}
-	if p.ascendingCount >= minAscendingCount {
-		p.ascendingCount = 0
-		go p.detectDirectoryOrder(p.lastName, name, maxWindow)
-	}
-	return false
-}
-
-// detectFrameStep accepts the next frame at once, and any other step when it repeats.
-func (p *Predictor) detectFrameStep(name string, maxWindow int) bool {
-	previous, _ := ParseFrame(p.lastName)
-	frame, _ := ParseFrame(name)
-	step, lastStep := frame.Number-previous.Number, p.lastStep
-	p.lastStep = step
-	if step != 1 && (step != lastStep || step == 0 || max(step, -step) > maxFrameStep) {
-		return false
-	}
-	p.startFramePrediction(name, step, maxWindow)
-	return true
-}
-
-// predictNextFrames starts a prediction after the last finished frame, unless there is one.
-func (p *Predictor) predictNextFrames(maxWindow int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.current == nil {
-		p.startFramePrediction(p.lastName, 1, maxWindow)
-	}
-}
-
-func (p *Predictor) startFramePrediction(name string, step, maxWindow int) {
-	frame, _ := ParseFrame(name)
-	p.startPrediction(name, maxWindow, func(afterName string, count int) (names []string) {
-		frontier, _ := ParseFrame(afterName)
-		for number := frontier.Number + step; number >= 0 && len(names) < count; number += step {
-			names = append(names, frame.FormatName(number))
-		}
-		return names
-	})
-}
-
-func (p *Predictor) detectDirectoryOrder(previousName, name string, maxWindow int) {
-	listNext := func(afterName string, count int) []string { return p.directory.ListNames(p.lifetime, afterName, count) }
-	if slices.Contains(listNext(previousName, maxSkipCount), name) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.startPrediction(name, maxWindow, listNext)
-	}
-}
-
-func (p *Predictor) cancelPrediction() {
-	if p.current != nil {
-		p.current.cancel()
-		p.current = nil
-	}
-}
-
-func (p *Predictor) startPrediction(name string, maxWindow int, listNext func(string, int) []string) {
-	p.cancelPrediction()
-	p.current = &prediction{listNext: listNext, names: []string{name}, window: max(initialWindow, maxWindow/8) / 2}
-	p.current.ctx, p.current.cancel = context.WithCancel(p.lifetime)
-	p.advanceWindow(0, maxWindow)
-}
-
-// advanceWindow records that the reader began the predicted file at index. Names just
-// behind it are kept, because the threads of a reader begin files out of order.
-func (p *Predictor) advanceWindow(index, maxWindow int) {
-	current := p.current
-	if index < current.nextIndex {
+	if p.ascendingCount < minAscendingCount {
 		return
 	}
-	dropCount := max(index-maxUnfinishedCount, 0)
-	current.names, current.nextIndex = current.names[dropCount:], index+1-dropCount
-	current.hitCount++
-	current.window = min(max(2*current.window, 1), max(slowStartLimit, current.hitCount), maxWindow)
-	if !current.isExtending && current.getShortfall() > 0 {
-		current.isExtending = true
-		go p.extendPrediction(current)
-	}
+	p.ascendingCount = 0
+	go func() {
+		if slices.Contains(p.directory.ListNames(p.lifetime, previousName, maxSkipCount), name) {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.startPrediction(name, 0, parts, 1)
+		}
+	}()
 }
 
-// getShortfall returns how many names to add. It is zero until an eighth of the
-// window is missing, so that lookups are batched.
-func (n *prediction) getShortfall() int {
-	shortfall := n.window - (len(n.names) - n.nextIndex)
-	if n.isExhausted || n.ctx.Err() != nil || shortfall <= n.window/8 {
-		return 0
-	}
-	return shortfall
-}
-
-func (p *Predictor) extendPrediction(current *prediction) {
+// predictFrames starts a prediction of whole frames after name, on other evidence than this sequence's reads.
+func (p *Predictor) predictFrames(name string, step, sequenceCount int, isUnconfirmed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for count := current.getShortfall(); count > 0; count = current.getShortfall() {
-		frontier := current.names[len(current.names)-1]
-		p.mutex.Unlock()
-		names := current.listNext(frontier, count)
-		p.mutex.Lock()
-		current.names, current.isExhausted = append(current.names, names...), len(names) < count
-		p.mutex.Unlock()
-		p.directory.FetchFiles(current.ctx, names)
-		p.mutex.Lock()
+	p.startPrediction(name, step, nil, sequenceCount).isUnconfirmed = isUnconfirmed
+}
+
+// shareWindow divides the window of the latest prediction between sequenceCount sequences.
+func (p *Predictor) shareWindow(sequenceCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if count := len(p.predictions); count > 0 {
+		latest := p.predictions[count-1]
+		latest.sequenceCount = sequenceCount
+		latest.window = p.computeWindow(latest)
 	}
-	current.isExtending = false
 }
