@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// MaxBackgroundRequests bounds concurrent read-ahead, writeback and RELEASE requests.
-	MaxBackgroundRequests = 64
+	// MaxBackgroundRequests bounds concurrent read-ahead, writeback and RELEASE requests. A reader that waits for the WAN
+	// has up to two, and once they are all taken, even a read of cached bytes waits in the kernel for one to end.
+	MaxBackgroundRequests = 2048
 	// LockedPageTimeout is how long a WRITE waits for a notification, which may be waiting for a page of that WRITE.
 	LockedPageTimeout = 100 * time.Millisecond
 )
