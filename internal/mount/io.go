@@ -17,6 +17,9 @@ func getFileSize(file *fsclient.File) int64 {
 
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	handle, file := fs.getFileHandle(input.Fh)
+	if isWastefulReadAround(input, handle, file) {
+		return nil, fuse.EAGAIN
+	}
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
 	offset := int64(input.Offset)
