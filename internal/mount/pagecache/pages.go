@@ -22,7 +22,8 @@ import (
 const (
 	// MaxBackgroundRequests bounds concurrent read-ahead, writeback and RELEASE requests. A reader that waits for the WAN
 	// has up to two, and once they are all taken, even a read of cached bytes waits in the kernel for one to end.
-	MaxBackgroundRequests = 2048
+	// Writeback of a large mapping can take them all, with 1 MiB of the mount's memory each.
+	MaxBackgroundRequests = 512
 	// LockedPageTimeout is how long a WRITE waits for a notification, which may be waiting for a page of that WRITE.
 	LockedPageTimeout = 100 * time.Millisecond
 )
