@@ -240,6 +240,8 @@ func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration ti
 	case isReadAhead && r.class == classDemand:
 		return s.fetchMissingBlocks(ctx, r)
 	}
+	isMirror := transport.GetPeerIdentity(ctx).Role == config.RoleVolume
+	s.disk.cache.SetProbation(r.getID(), isMirror)
 	r.mustCache = true
 	offset := r.offset
 	err := s.readRange(ctx, r, func(blocks core.Blocks) error {

@@ -5,20 +5,17 @@ package diskcache
 import (
 	"errors"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// maxEntryCount bounds the index to about 200 MB of memory. It covers 4 TiB of full chunks.
+// maxEntryCount bounds the index to about 350 MB of memory. It covers 4 TiB of full chunks.
 const maxEntryCount = 1 << 20
 
 // entry describes a cached chunk. It is also the header of the chunk's file.
@@ -30,20 +27,15 @@ type entry struct {
 	PinEnd   int64 // Unix nanoseconds; zero if the entry is not pinned.
 }
 
-type entryList = simplelru.LRU[core.ChunkID, entry]
-
-// Cache evicts the least recently used chunks, pinned ones last. It is safe for concurrent use.
+// Cache evicts chunks in the order of its index, pinned ones last. It is safe for concurrent use.
 type Cache struct {
 	directory string
 	// chunkMutexes order the changes to a chunk's file and entry. They are taken before mutex.
 	chunkMutexes [256]sync.Mutex
 
-	mutex       sync.Mutex
-	unpinned    *entryList
-	pinned      *entryList
-	totalBytes  int64
-	pinnedBytes int64
-	loadsByID   map[core.ChunkID]pendingLoads
+	mutex     sync.Mutex
+	index     *index
+	loadsByID map[core.ChunkID]pendingLoads
 }
 
 // pendingLoads are the transfers of one chunk that will end in a Write.
@@ -54,9 +46,7 @@ type pendingLoads struct {
 
 // Open opens or creates the cache in directory, keeping its content.
 func Open(directory string) (*Cache, error) {
-	c := &Cache{directory: directory, loadsByID: map[core.ChunkID]pendingLoads{}}
-	c.unpinned, _ = simplelru.NewLRU[core.ChunkID, entry](math.MaxInt, nil) // It fails only for a size below 1.
-	c.pinned, _ = simplelru.NewLRU[core.ChunkID, entry](math.MaxInt, nil)
+	c := &Cache{directory: directory, index: newIndex(), loadsByID: map[core.ChunkID]pendingLoads{}}
 	return c, c.loadEntries()
 }
 
@@ -64,14 +54,14 @@ func Open(directory string) (*Cache, error) {
 func (c *Cache) GetSize() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.totalBytes
+	return c.index.countBytes()
 }
 
 // ListChunks returns the IDs of the cached chunks, at most maxEntryCount, and of those being loaded.
 func (c *Cache) ListChunks() []core.ChunkID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.AppendSeq(append(c.unpinned.Keys(), c.pinned.Keys()...), maps.Keys(c.loadsByID))
+	return slices.AppendSeq(c.index.listIDs(), maps.Keys(c.loadsByID))
 }
 
 // BeginLoad announces a transfer whose blocks the caller will Write before it calls end.
@@ -106,10 +96,8 @@ func (c *Cache) GetBlocks(chunk *pb.Chunk) BlockMask { return c.getEntry(chunk).
 func (c *Cache) getEntry(chunk *pb.Chunk) entry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, list := range []*entryList{c.unpinned, c.pinned} {
-		if e, ok := list.Get(core.ChunkID(chunk.GetId())); ok && e.Checksum == chunk.GetChecksum() && e.Length == chunk.GetLength() {
-			return e
-		}
+	if e := c.index.useEntry(core.ChunkID(chunk.GetId())); e.Blocks != 0 && e.Checksum == chunk.GetChecksum() && e.Length == chunk.GetLength() {
+		return e
 	}
 	return entry{Magic: fileMagic, Checksum: chunk.GetChecksum(), Length: chunk.GetLength()}
 }
@@ -118,28 +106,19 @@ func (c *Cache) getEntry(chunk *pb.Chunk) entry {
 func (c *Cache) setEntry(id core.ChunkID, e entry) (existed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	addSize := func(e entry, sign int64) {
-		c.totalBytes += sign * e.getFileSize()
-		if e.PinEnd != 0 {
-			c.pinnedBytes += sign * e.getFileSize()
-		}
+	return c.index.setEntry(id, e)
+}
+
+// SetProbation precedes an explicit request to cache a chunk. With isOnProbation, a chunk that is not yet cached
+// competes only for the probationary part of a full cache. Without, it is evicted only as the least recently used.
+func (c *Cache) SetProbation(id core.ChunkID, isOnProbation bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isOnProbation {
+		c.index.lastUseByEvictedID.Add(id, 0)
+	} else {
+		c.index.endProbation(id)
 	}
-	for _, list := range []*entryList{c.unpinned, c.pinned} {
-		if previous, ok := list.Peek(id); ok {
-			existed = list.Remove(id)
-			addSize(previous, -1)
-		}
-	}
-	switch {
-	case e.Blocks == 0:
-		return existed
-	case e.PinEnd != 0:
-		c.pinned.Add(id, e)
-	default:
-		c.unpinned.Add(id, e)
-	}
-	addSize(e, 1)
-	return existed
 }
 
 func (c *Cache) lockChunk(id core.ChunkID) (unlock func()) {
@@ -217,7 +196,7 @@ func (c *Cache) markPinned(chunk *pb.Chunk, end time.Time, sizeLimit int64) erro
 	defer c.lockChunk(id)()
 	e := c.getEntry(chunk)
 	c.mutex.Lock()
-	pinnedBytes := c.pinnedBytes
+	pinnedBytes := c.index.byteCounts[segmentPinned]
 	c.mutex.Unlock()
 	if e.Blocks == 0 || e.PinEnd == 0 && pinnedBytes+e.getFileSize() > sizeLimit {
 		return core.Errorf(core.KindNoSpace, "cannot pin chunk %v: %d of the cache's %d bytes are pinned", id, pinnedBytes, sizeLimit)
@@ -230,12 +209,12 @@ func (c *Cache) markPinned(chunk *pb.Chunk, end time.Time, sizeLimit int64) erro
 func (c *Cache) ExpirePins(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, id := range c.pinned.Keys() {
-		if e, _ := c.pinned.Peek(id); e.PinEnd <= now.UnixNano() {
+	pinned := c.index.lists[segmentPinned]
+	for _, id := range pinned.Keys() {
+		if found, _ := pinned.Peek(id); found.PinEnd <= now.UnixNano() {
+			e := found.entry
 			e.PinEnd = 0
-			c.pinned.Remove(id)
-			c.unpinned.Add(id, e)
-			c.pinnedBytes -= e.getFileSize()
+			c.index.setEntry(id, e)
 		}
 	}
 }
@@ -258,13 +237,13 @@ func (c *Cache) evictChunk(id core.ChunkID) error {
 func (c *Cache) Trim(sizeLimit int64) error {
 	for {
 		c.mutex.Lock()
-		isWithinLimits := c.totalBytes <= sizeLimit && c.unpinned.Len()+c.pinned.Len() <= maxEntryCount
-		id, _, ok := c.unpinned.GetOldest()
-		if !ok {
-			id, _, ok = c.pinned.GetOldest()
+		var id core.ChunkID
+		hasVictim := c.index.countBytes() > sizeLimit || c.index.countEntries() > maxEntryCount
+		if hasVictim {
+			id, hasVictim = c.index.selectVictim(sizeLimit)
 		}
 		c.mutex.Unlock()
-		if isWithinLimits || !ok {
+		if !hasVictim {
 			return nil
 		}
 		if err := c.evictChunk(id); err != nil {
