@@ -18,7 +18,7 @@ import (
 // Source provides the blocks that are not cached.
 type Source interface {
 	// ReadRange passes a run of whole blocks to consume, verified, in order and in one or more pieces.
-	// It may reuse the data of a piece once consume has returned.
+	// It may reuse the data of a piece once consume has returned, unless that retains the piece's Buffer.
 	ReadRange(ctx context.Context, byteRange Range, consume func(core.Blocks)) error
 }
 
@@ -47,10 +47,11 @@ type blockKey struct {
 	index int
 }
 
-// block is cached or being loaded. Its data and err are immutable once loaded is closed.
+// block is cached or being loaded. Its bytes and err are immutable once loaded is closed.
 type block struct {
 	loaded chan struct{}
-	data   []byte
+	// The index of the Cache, the load and each reader hold buffer. Reusing it spares the page faults of a growing heap.
+	buffer *core.Buffer
 	err    error
 }
 
@@ -78,7 +79,7 @@ type Cache struct {
 
 // Open returns a cache in front of source, with the blocks that options.Directory already holds.
 func Open(source Source, options Options) (*Cache, error) {
-	blocks, err := simplelru.NewLRU[blockKey, *block](int(max(options.MemorySize/core.BlockSize, 1)), nil)
+	blocks, err := simplelru.NewLRU[blockKey, *block](int(max(options.MemorySize/core.BlockSize, 1)), func(_ blockKey, evicted *block) { evicted.buffer.Release() })
 	if err != nil {
 		return nil, err
 	}
@@ -114,12 +115,13 @@ func (c *Cache) Read(ctx context.Context, byteRange Range, buffer []byte) error 
 	if err != nil {
 		return err
 	}
+	defer releaseBlocks(blocks)
 	offset := byteRange.Offset % core.BlockSize
 	for _, block := range blocks {
 		if err := block.waitUntilLoaded(ctx); err != nil {
 			return err
 		}
-		buffer, offset = buffer[copy(buffer, block.data[offset:]):], 0
+		buffer, offset = buffer[copy(buffer, block.buffer.Data[offset:]):], 0
 	}
 	return nil
 }
@@ -139,10 +141,13 @@ func (c *Cache) Preload(ctx context.Context, byteRange Range) error {
 func (c *Cache) ReadCachedPrefix(ctx context.Context, byteRange Range) (data []byte, wasLoading bool, err error) {
 	c.mutex.Lock()
 	entry, ok := c.blocks.Peek(blockKey{core.ChunkID(byteRange.Chunk.GetId()), byteRange.Offset / core.BlockSize})
+	if ok {
+		entry.buffer.Retain() // It is never released, because the caller may use the bytes at any later time.
+	}
 	c.mutex.Unlock()
 	wasLoading = ok && !core.IsClosed(entry.loaded)
 	if ok && entry.waitUntilLoaded(ctx) == nil {
-		return entry.data, wasLoading, nil
+		return entry.buffer.Data, wasLoading, nil
 	}
 	if blocks, ok := c.readFromDisk(byteRange); ok {
 		return blocks.Data, wasLoading, nil
@@ -179,7 +184,13 @@ func (b *block) waitUntilLoaded(ctx context.Context) error {
 	}
 }
 
-// requestBlocks returns the blocks of byteRange, and starts one load for each run of missing ones.
+func releaseBlocks(blocks []*block) {
+	for _, block := range blocks {
+		block.buffer.Release()
+	}
+}
+
+// requestBlocks returns the blocks of byteRange, which the caller holds, and starts one load for each run of missing ones.
 func (c *Cache) requestBlocks(byteRange Range) ([]*block, error) {
 	id, err := core.ParseChunkID(byteRange.Chunk.GetId())
 	if err != nil {
@@ -201,6 +212,7 @@ func (c *Cache) requestBlocks(byteRange Range) ([]*block, error) {
 			entry = runs[len(runs)-1].addBlock()
 			c.blocks.Add(blockKey{id, index}, entry)
 		}
+		entry.buffer.Retain()
 		blocks = append(blocks, entry)
 	}
 	for _, run := range runs {

@@ -33,23 +33,26 @@ func (c *Cache) readFromDisk(byteRange Range) (core.Blocks, bool) {
 	return c.disk.Read(byteRange.Chunk, byteRange.Offset, byteRange.Length)
 }
 
-// writeToDisk stores a run whose blocks have all been loaded. A failure only leaves them uncached.
-func (c *Cache) writeToDisk(run blockRun, table core.ChecksumTable) {
+// writeToDisk stores a run whose blocks have all been loaded, from the data of loaded if it has any. A failure only leaves them uncached.
+func (c *Cache) writeToDisk(run blockRun, loaded core.Blocks) {
 	if c.disk == nil || c.evictorCount.Load() > 0 || !c.writeBudget.TryAcquire(int64(run.Length)) {
 		return
 	}
 	defer c.writeBudget.Release(int64(run.Length))
-	buffer := core.AcquireBuffer(run.Length)
-	defer buffer.Release()
-	for index, block := range run.blocks {
-		copy(buffer.Data[index*core.BlockSize:], block.data)
+	if loaded.Data == nil {
+		buffer := core.AcquireBuffer(run.Length)
+		defer buffer.Release()
+		for index, block := range run.blocks {
+			copy(buffer.Data[index*core.BlockSize:], block.buffer.Data)
+		}
+		loaded.Data = buffer.Data
 	}
 	write := c.disk.Write
 	if run.Length >= minDirectWriteLength && c.directWrites.TryAcquire(1) {
 		defer c.directWrites.Release(1)
 		write = c.disk.WriteUncached
 	}
-	err := write(run.Chunk, run.Offset, core.Blocks{Table: table, Data: buffer.Data})
+	err := write(run.Chunk, run.Offset, loaded)
 	if err := errors.Join(err, c.disk.Trim(c.getDiskLimit())); err != nil {
 		slog.Debug("cannot write to the disk cache", "error", err)
 	}

@@ -1,7 +1,6 @@
 package chunkcache
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -13,17 +12,19 @@ type blockRun struct {
 	blocks []*block
 }
 
+// addBlock returns a block that both r and the caller hold.
 func (r *blockRun) addBlock() *block {
-	entry := &block{loaded: make(chan struct{})}
-	r.blocks = append(r.blocks, entry)
-	r.Length = min(r.Length+core.BlockSize, int(r.Chunk.GetLength())-r.Offset)
+	length := min(core.BlockSize, int(r.Chunk.GetLength())-r.Offset-r.Length)
+	entry := &block{loaded: make(chan struct{}), buffer: core.AcquireBuffer(length)}
+	entry.buffer.Retain()
+	r.blocks, r.Length = append(r.blocks, entry), r.Length+length
 	return entry
 }
 
 // completePrefix copies each block of data, so that one hot block does not retain the memory of its whole run.
 func (r *blockRun) completePrefix(data []byte) {
 	for blockData := range slices.Chunk(data, core.BlockSize) {
-		r.blocks[0].data = bytes.Clone(blockData)
+		copy(r.blocks[0].buffer.Data, blockData)
 		close(r.blocks[0].loaded)
 		r.blocks = r.blocks[1:]
 	}
@@ -31,6 +32,7 @@ func (r *blockRun) completePrefix(data []byte) {
 }
 
 func (c *Cache) loadRun(run *blockRun) {
+	defer releaseBlocks(run.blocks)
 	if c.disk != nil {
 		defer c.disk.BeginLoad(core.ChunkID(run.Chunk.GetId()))()
 	}
@@ -43,17 +45,21 @@ func (c *Cache) loadRun(run *blockRun) {
 		}
 	}
 	missing := *run
-	var table core.ChecksumTable
+	var loaded core.Blocks // It has data only if that is the whole run.
+	defer func() { loaded.Buffer.Release() }()
 	err := c.source.ReadRange(c.lifetime, missing.Range, func(piece core.Blocks) {
 		run.completePrefix(piece.Data)
-		table = piece.Table
+		loaded.Table = piece.Table
+		if len(piece.Data) == missing.Length && piece.Buffer != nil && piece.Buffer.Retain() {
+			loaded = piece
+		}
 	})
 	if err != nil {
 		c.failRun(run, err)
 		return
 	}
 	loadedBytes.WithLabelValues("network").Add(float64(missing.Length))
-	c.writeToDisk(missing, table)
+	c.writeToDisk(missing, loaded)
 }
 
 // failRun removes the run's blocks before their readers wake, so that a retry loads them again.
