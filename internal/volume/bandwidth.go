@@ -122,8 +122,10 @@ func (n *network) callCoordinator(ctx context.Context, request *pb.AcquireBandwi
 		}
 		return peer.Control.AcquireBandwidth(ctx, request)
 	}))
-	if response.GetIsCongested() {
-		n.links[request.GetLocation()][getDirection(request)].congestion.Record()
+	if congestionTime := &n.links[request.GetLocation()][getDirection(request)].congestionTime; response.GetIsCongested() {
+		congestionTime.Store(new(time.Now()))
+	} else if request.GetByteCount() > 0 {
+		congestionTime.Store(nil)
 	}
 	return err
 }

@@ -14,7 +14,7 @@ import (
 // site's volumes then receive 1.25 bytes per saved byte instead of 2.1, and the link carries 1.25 instead of 1. So it is
 // used where those volumes are scarcer than the link. See journal/direct-route.md.
 
-// congestionLifetime is how long a grant that found a queue keeps the direct route off its link.
+// congestionLifetime is how long a grant that found a queue keeps the direct route off its link, unless a later one finds none.
 const congestionLifetime = time.Second
 
 // planDirectRoute returns nil if the save needs an assembler at s.location.
@@ -22,7 +22,8 @@ func (s *stripeSave) planDirectRoute() *pb.DirectRoute {
 	site := core.SiteID(s.location)
 	volumes := s.network.List(site)
 	needsWholeChunk := s.header.GetPush().GetSites() != 0 // The assembler passes it on.
-	hasRoom := time.Since(s.network.links[s.location][outbound].congestion.GetTime()) > congestionLifetime
+	congestionTime := s.network.links[s.location][outbound].congestionTime.Load()
+	hasRoom := congestionTime == nil || time.Since(*congestionTime) > congestionLifetime
 	if needsWholeChunk || !hasRoom || s.network.countAssemblers(site) < len(volumes) || s.getFragmentInterval() > 0 {
 		return nil
 	}

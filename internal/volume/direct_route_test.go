@@ -92,7 +92,7 @@ func TestDirectRouteIsLeftToLinksWithRoomAndChunksThatNobodyPassesOn(t *testing.
 				_ = coordinator.network.requestGrant(t.Context(), mtl, outbound, classRepair, core.ChunkID{}, maxGrantSize) // The test's end cancels it.
 			}()
 		}
-		return !coordinator.network.links[mtl][outbound].congestion.GetTime().IsZero() && !isDirect()
+		return coordinator.network.links[mtl][outbound].congestionTime.Load() != nil && !isDirect()
 	})
 }
 

@@ -39,8 +39,8 @@ type link [2]struct {
 	isGrantPending  atomic.Bool  // A grant for ungrantedBytes has been requested.
 	// demandProgress advances when a save completes, or a piece of its class leaves a queue.
 	demandProgress core.Progress
-	// congestion advances when a request for a grant finds a queue.
-	congestion core.Progress
+	// congestionTime is when the latest request for a grant found a queue, or nil if it found none.
+	congestionTime atomic.Pointer[time.Time]
 }
 
 func (n *network) getBandwidth(location core.Location) float64 {
