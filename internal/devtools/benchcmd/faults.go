@@ -45,6 +45,7 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 	flags.Uint64Var(&options.Seed, "seed", 1, "`NUMBER` that determines the schedule")
 	mountCount := flags.Uint16("mounts", 2, "`NUMBER` of mounts per site; with 4 or more they also read from each other")
 	flags.Float64Var(&options.Load, "load", 1, loadFlagUsage)
+	flags.BoolVar(&options.HasQuota, "quota", false, "also save into directories that are at their quotas")
 	flags.StringVar(&options.Cluster.Directory, "output", "", "keep the cluster, its logs and the histories in `DIR` (default: keep them only after a failure)")
 	console.AddJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -115,10 +116,11 @@ func newFaultsWorkerCommand(name, description string, run func(context.Context, 
 func newFaultsRecordCommand() *cobra.Command {
 	var workerCount, burstRate uint16
 	var load float64
+	var hasQuota bool
 	var duration time.Duration
 	command := newFaultsWorkerCommand("record", "Run the workload on this machine's mounts, and record it", func(ctx context.Context, options workload.Options) error {
 		options.Load, options.ClientCount = load, options.ClientCount*int(max(workerCount, 1))
-		options.BurstRate = int(burstRate)
+		options.BurstRate, options.HasQuota = int(burstRate), hasQuota
 		if duration > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithDeadline(ctx, options.StartTime.Add(duration))
@@ -134,6 +136,7 @@ Give every worker the same number of mount points. First apply this policy:
 ` + workload.Policy
 	command.Flags().Uint16Var(&workerCount, "workers", 1, "`NUMBER` of machines that record")
 	command.Flags().Float64Var(&load, "load", 1, loadFlagUsage)
+	command.Flags().BoolVar(&hasQuota, "quota", false, "also save into each worker's directory \"limited\", once it has a quota of "+config.Size(workload.ByteLimit).String())
 	command.Flags().Uint16Var(&burstRate, "burst-rate", 0, "also save this many new `FRAMES` of 8 KiB a minute on each mount")
 	command.Flags().Var((*config.Duration)(&duration), "duration", "stop this long after the start (default: at SIGTERM or SIGINT)")
 	return command

@@ -67,6 +67,7 @@ func Check(histories []History, faults []Fault, uncertainty time.Duration) *Repo
 	for source, renames := range c.renamesBySource {
 		c.checkRenames(source, selectKind(byPath[source], KindStage), renames)
 	}
+	c.checkQuotas()
 	c.report.sortViolations()
 	return c.report
 }

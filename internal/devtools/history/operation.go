@@ -80,7 +80,7 @@ type Outcome string
 const (
 	OutcomeOK      Outcome = "ok"
 	OutcomeAbsent  Outcome = "absent"  // ENOENT: it had no effect.
-	OutcomeRefused Outcome = "refused" // The name or lock was taken: it had no effect.
+	OutcomeRefused Outcome = "refused" // The name or lock was taken, or a quota was reached: it had no effect.
 	OutcomeKilled  Outcome = "killed"  // The writer was killed: it had no effect.
 	OutcomeCorrupt Outcome = "corrupt" // The bytes read are not one whole version.
 	OutcomeFailed  Outcome = "failed"  // Indeterminate: it may take effect, also after its end.
@@ -114,6 +114,8 @@ type Operation struct {
 	Previous Version   `json:"previous,omitzero"`
 	Size     int       `json:"size,omitempty"`
 	Entries  []Version `json:"entries,omitempty"` // Of a log that was read.
+	// ByteLimit is the quota of the directory of Path, or zero.
+	ByteLimit int `json:"byte_limit,omitempty"`
 	// IsHeld means that the site of a reader has an instance of every version of Path.
 	IsHeld bool `json:"held,omitempty"`
 	// PrefetchTime is the start of the reader's latest successful pin of Path, which has only one version.

@@ -26,6 +26,7 @@ const (
 	PromiseAllOrNothing   Promise = "all or nothing"
 	PromiseAppend         Promise = "appends"
 	PromiseLock           Promise = "locks"
+	PromiseQuota          Promise = "quotas"
 	PromiseAvailable      Promise = "available"
 )
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -86,6 +87,8 @@ type simulation struct {
 	workloadStopped bool
 	activeCount     int    // Requests and administrative actions that have not finished.
 	finalCheck      func() // Unless nil, it follows checkFinalState.
+	// observeMutation, unless nil, precedes each mutation that a site commits, and returns the check of its result.
+	observeMutation func(*site, *pb.Mutation) func(*namespace.Result)
 }
 
 func newSimulation(seed uint64, siteCount int, logger *slog.Logger) *simulation {

@@ -107,7 +107,12 @@ func (s *site) commitCommand(command *pb.Command) *namespace.Result {
 	encoded, err := proto.Marshal(command)
 	s.checkError(err)
 	s.log = append(s.log, encoded)
+	checkResult := func(*namespace.Result) {}
+	if s.observeMutation != nil && command.GetMutation() != nil {
+		checkResult = s.observeMutation(s, command.GetMutation())
+	}
 	result := s.applyEntry(len(s.log) - 1)
+	checkResult(result)
 	if command.GetRecovery() != nil && !command.GetRecovery().GetRecovering() && result.Refusal == nil {
 		s.outdated = false
 		s.countEvent("recovery", "site", s.id)

@@ -21,8 +21,8 @@ var repairableSuffixes = []string{"repair is scheduled", "is in only one locatio
 // runCommand runs an administrator's shotfs command, and returns its standard output.
 func (r *run) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, r.options.Cluster.Binary, append(arguments, "--config", r.cluster.ConfigPath())...)
-	command.Stderr = &stderr
+	command := exec.CommandContext(ctx, r.options.Cluster.Binary, arguments...)
+	command.Env, command.Stderr = append(command.Environ(), "SHOTFS_CONFIG="+r.cluster.ConfigPath()), &stderr
 	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("shotfs %v: %w; its output:\n%s%s", arguments, err, output, &stderr)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -37,6 +38,7 @@ type Options struct {
 	FaultCount int
 	Kinds      []string // A subset of ListKinds. Empty means all.
 	Load       float64  // See workload.Options.
+	HasQuota   bool     // Gives each client's limited directory its quota.
 	// ReportProgress is called concurrently with the number of faults that have ended.
 	ReportProgress func(completed, total int64, detail string)
 }
@@ -129,10 +131,22 @@ func (r *run) injectFaults(ctx context.Context) error {
 		return err
 	}
 	err, schedule := r.startClients(ctx), newSchedule(r.options)
+	if err == nil && r.options.HasQuota {
+		err = r.setQuotas(ctx)
+	}
 	for sequences := schedule.planRound(); sequences != nil && err == nil; sequences = schedule.planRound() {
 		err = r.runRound(ctx, sequences)
 	}
 	return err
+}
+
+func (r *run) setQuotas(ctx context.Context) error {
+	for _, started := range r.clients.listClients() {
+		if err := r.retryCommand(ctx, "quota", "set", started.options.GetLimitedDirectory(), "--bytes", strconv.Itoa(workload.ByteLimit)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // runRound returns once the cluster has its full redundancy again.

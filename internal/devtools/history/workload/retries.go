@@ -47,6 +47,10 @@ func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 			c.discardFailedSave(failure)
 			continue
 		}
+		if isLimitedPath(path) && failure.GetRetry() != "automatic" { // It may have been recorded as refused.
+			c.discardFailedSave(failure)
+			continue
+		}
 		retry, err := c.newRetry(failure)
 		if errors.Is(err, errCorrupt) {
 			c.recordOperation(retry, func(call) error { return err })
@@ -59,7 +63,7 @@ func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 			operation.beginSave()
 			_, err := c.callMount(pb.MountOperation_MOUNT_OPERATION_RETRY_SAVE, failure.GetSaveId())
 			switch core.GetKind(err) {
-			case core.KindConflict, core.KindExists, core.KindNotFound, core.KindUnsupported:
+			case core.KindConflict, core.KindExists, core.KindNotFound, core.KindUnsupported, core.KindQuotaExceeded:
 				return fmt.Errorf("%w: %w", errRefused, err)
 			default:
 				return err

@@ -49,6 +49,7 @@ type Options struct {
 	StartTime          time.Time // The same for all clients. It also names the run's directory.
 	Load               float64   // Scales the rate of every activity.
 	BurstRate          int       // Further new frames a minute.
+	HasQuota           bool      // Also saves into the limited directories.
 	OutputDirectory    string
 }
 
@@ -111,7 +112,7 @@ type activity struct {
 }
 
 func (c *client) listActivities(ctx context.Context) []activity {
-	return []activity{
+	activities := []activity{
 		{300 * time.Millisecond, c.saveFrame},
 		{2 * time.Second, c.syncFrame},
 		{time.Second, c.saveSharedFrame},
@@ -135,6 +136,10 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{0, func() { c.joinRace(ctx) }},
 		{0, func() { c.stageToken(ctx) }},
 	}
+	if c.options.HasQuota {
+		activities = append(activities, activity{30 * time.Millisecond, c.saveLimitedFile})
+	}
+	return activities
 }
 
 // Record runs one client from options.StartTime until ctx ends, and then waits up
@@ -177,7 +182,7 @@ func Record(ctx context.Context, options Options) error {
 }
 
 func createDirectories(options Options) error {
-	for _, name := range []string{framesDirectory, manifestsDirectory, logsDirectory, sharedDirectory, filepath.Join(racesDirectory, targetsDirectory)} {
+	for _, name := range []string{framesDirectory, manifestsDirectory, logsDirectory, sharedDirectory, limitedDirectory, filepath.Join(racesDirectory, targetsDirectory)} {
 		if err := os.MkdirAll(filepath.Join(options.getRunDirectory(), formatPath(options.Index, name, "")), 0o755); err != nil {
 			return err
 		}

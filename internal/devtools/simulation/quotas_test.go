@@ -1,0 +1,5 @@
+package simulation
+
+import "testing"
+
+func TestQuotaSeeds(t *testing.T) { runSeeds(t, RunQuotaSeed) }
