@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"crypto/rand"
+	"flag"
 	"fmt"
 	"log/slog"
 	randv2 "math/rand/v2"
@@ -25,6 +26,8 @@ const (
 	benchmarkClientCount    = 8
 	benchmarkRecordsPerPage = 512
 )
+
+var benchmarkShotCount = flag.Int("shots", 0, "spread the files of the apply benchmarks over this many directories at depth 5, instead of the root")
 
 // benchmarkSite is a Raft group of one node with the production state machine, on a real disk.
 type benchmarkSite struct {
@@ -86,14 +89,39 @@ func (s benchmarkSite) commitAll(commands [][]byte, windowSize int, onRecords fu
 	pending.Wait()
 }
 
+// createShotDirectories returns the directories for the files, and the records that create them.
+func (s benchmarkSite) createShotDirectories(lease *pb.Lease) (directories []uint64, records []*pb.Record) {
+	const showCount = 10
+	idByPath := map[string]uint64{}
+	for shot := range *benchmarkShotCount {
+		parent, path := uint64(core.RootInode), ""
+		for _, name := range []string{"shows", fmt.Sprint(shot % showCount), "shots", fmt.Sprint(shot), "lighting"} {
+			if path += "/" + name; idByPath[path] == 0 {
+				sequence := uint64(1 + len(idByPath))
+				create := &pb.CreateInode{Link: &pb.Link{Parent: parent, Name: []byte(name)}, Inode: lease.FirstInode + sequence, Type: pb.FileType_FILE_TYPE_DIRECTORY}
+				mutation := &pb.Mutation{RequestId: &pb.RequestId{Lease: lease.Id, Sequence: sequence}, Operation: &pb.Mutation_CreateInode{CreateInode: create}}
+				idByPath[path], records = create.Inode, append(records, s.commitCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: mutation}}).Records...)
+			}
+			parent = idByPath[path]
+		}
+		directories = append(directories, parent)
+	}
+	if len(directories) == 0 {
+		directories = []uint64{uint64(core.RootInode)}
+	}
+	return directories, records
+}
+
 // newSaveCommands returns what the Go client sends for saveCount small new files, and the records that precede them.
 func (s benchmarkSite) newSaveCommands(saveCount int) (commands [][]byte, records []*pb.Record) {
 	const requestsInProgress = 250
 	var leases []*pb.Lease
-	for range benchmarkClientCount {
+	for range 1 + benchmarkClientCount {
 		result := s.commitCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{}}}}})
 		leases, records = append(leases, result.Outcome.Lease), append(records, result.Records...)
 	}
+	directories, directoryRecords := s.createShotDirectories(leases[0])
+	leases, records = leases[1:], append(records, directoryRecords...)
 	saveIDs := make([]*pb.SaveId, saveCount)
 	for index := range saveCount {
 		lease, sequence := leases[index%len(leases)], uint64(1+index/len(leases))
@@ -102,7 +130,7 @@ func (s benchmarkSite) newSaveCommands(saveCount int) (commands [][]byte, record
 		rand.Read(chunk.InlineData)
 		chunk.Checksum, saveIDs[index] = core.ComputeChecksumTable(chunk.InlineData).Digest(), &pb.SaveId{Time: time.Now().UnixNano(), Nonce: randv2.Uint64()}
 		commit := &pb.CommitFile{
-			Inode: lease.FirstInode + sequence, Link: &pb.Link{Parent: uint64(core.RootInode), Name: fmt.Appendf(nil, "beauty.%08d.exr", index)},
+			Inode: lease.FirstInode + sequence, Link: &pb.Link{Parent: directories[randv2.N(len(directories))], Name: fmt.Appendf(nil, "beauty.%08d.exr", index)},
 			Mode: pb.CommitMode_COMMIT_MODE_REPLACE, Version: &pb.Version{Id: randv2.Uint64(), Size: 16, Chunks: []*pb.Chunk{chunk}},
 			InitialAttributes: &pb.AttributeChange{Mode: new(uint32(0o644)), Uid: new(uint32(1000)), Gid: new(uint32(1000))}, SaveId: saveIDs[index],
 		}
@@ -110,7 +138,8 @@ func (s benchmarkSite) newSaveCommands(saveCount int) (commands [][]byte, record
 		if sequence > requestsInProgress {
 			commit.AcknowledgedSaves, id.CompletedBelow = []*pb.SaveId{saveIDs[index-requestsInProgress*len(leases)]}, (sequence-requestsInProgress)/8*8
 		}
-		mutation := &pb.Mutation{RequestId: id, Durable: true, Operation: &pb.Mutation_CommitFile{CommitFile: commit}}
+		author := &pb.Author{Uid: 1000, Machine: fmt.Appendf(nil, "lon-render-%04d", index%len(leases))}
+		mutation := &pb.Mutation{RequestId: id, Durable: true, Author: author, Operation: &pb.Mutation_CommitFile{CommitFile: commit}}
 		commands = append(commands, s.encodeCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: mutation}}))
 	}
 	return commands, records
