@@ -18,6 +18,7 @@ type diskUsageReport struct {
 	fileUsage
 	Unprotected fileUsage       `json:"unprotected"`
 	Locations   []locationUsage `json:"locations"`
+	Snapshots   []snapshotUsage `json:"snapshots"`
 }
 
 type locationUsage struct {
@@ -39,7 +40,11 @@ func runDiskUsage(command *cobra.Command, client siteClient, path string) error 
 	if err != nil {
 		return err
 	}
-	report := diskUsageReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetUnprotected()), []locationUsage{}}
+	snapshots, err := listSnapshotUsage(command.Context(), client, inode)
+	if err != nil {
+		return err
+	}
+	report := diskUsageReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetUnprotected()), []locationUsage{}, snapshots}
 	for _, location := range slices.Sorted(maps.Keys(survey.GetLocations())) {
 		usage := survey.GetLocations()[location]
 		report.Locations = append(report.Locations, locationUsage{client.getLocationName(location), newFileUsage(usage.GetCurrent()), newFileUsage(usage.GetRetained())})
@@ -49,6 +54,7 @@ func runDiskUsage(command *cobra.Command, client siteClient, path string) error 
 		for _, usage := range report.Locations {
 			fmt.Fprintf(output, "%s\t%s\t%s\n", usage.Location, usage.fileUsage, usage.Retained)
 		}
+		printSnapshotUsage(output, snapshots)
 		fmt.Fprintf(output, "\ntotal: %s\nunprotected: %s\n", report.fileUsage, report.Unprotected)
 	})
 }

@@ -33,7 +33,7 @@ func newRestoreCommand() *cobra.Command {
 	var request restore.Request
 	command := &cobra.Command{
 		Use:   "restore PATH",
-		Short: "Return a file or tree to an earlier time, or bring back what was overwritten or deleted",
+		Short: "Return a file or tree to an earlier time or a snapshot, or bring back what was overwritten or deleted",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if !request.Time.IsZero() && (request.VersionNumber != 0 || request.MaxAge != 0) {
@@ -75,8 +75,12 @@ func (f pastTimeFlag) String() string {
 	return f.value.Format(time.RFC3339Nano)
 }
 
+func parseRFC3339(text string) (time.Time, error) {
+	return time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1)) // RFC 3339 allows both variants.
+}
+
 func parsePastTime(text string, now time.Time) (time.Time, error) {
-	pastTime, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1)) // RFC 3339 allows both variants.
+	pastTime, err := parseRFC3339(text)
 	if err != nil {
 		age, err := config.ParseDuration(strings.TrimSuffix(text, " ago"))
 		if err != nil {

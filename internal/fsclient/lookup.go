@@ -74,6 +74,9 @@ func (c *Client) Barrier(ctx context.Context) error {
 
 // Lookup returns the entry with the given name, as of a new barrier.
 func (c *Client) Lookup(ctx context.Context, link Link) (*Entry, error) {
+	if metaclient.GetSnapshotID(ctx) != 0 {
+		return c.queryEntry(ctx, link, link.newLookupQuery())
+	}
 	return c.lookUpWithDrafts(link, func() (*Entry, error) { return c.queryEntry(ctx, link, abridgeChunks(link.newLookupQuery())) })
 }
 

@@ -43,6 +43,9 @@ func (e queryExecutor) executeSnapshotQuery(query *pb.Query) (*pb.Answer, error)
 			}
 		}
 		return answer, err
+	case *pb.Query_ListVersions: // A reader asks for the present locations of its chunks.
+		answer, err := e.answerWithInode(snapshot.GetInode(core.InodeID(request.ListVersions), withChunks))
+		return &pb.Answer{Versions: []*pb.Version{answer.GetInode().GetVersion()}}, err
 	case *pb.Query_GetPaths:
 		path, err := snapshot.GetPath(core.InodeID(request.GetPaths))
 		return &pb.Answer{Paths: [][]byte{[]byte(path)}}, err

@@ -16,6 +16,7 @@
 //   - intent waits for the WAN without the kernel's directory lock.
 //   - lastclose decides whether a close saves.
 //   - pagecache keeps the kernel's pages and size of a file correct.
+//   - snapshotfs serves the directories .snapshots.
 //   - stage serves the private trees of `shotfs stage`, whose requests this package never sees.
 //
 // intent and lastclose share fileSystem.mutex. A control session's mutex comes before it, and the other mutexes
@@ -38,6 +39,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mount/selfaccess"
+	"github.com/tallowmere/shotfs/internal/mount/snapshotfs"
 	"github.com/tallowmere/shotfs/internal/mount/stage"
 	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
@@ -70,6 +72,7 @@ type fileSystem struct {
 	stages    *stage.Table
 	tasks     *task.Table
 	denials   *task.DenialDetector
+	snapshots *snapshotfs.FileSystem
 
 	allowsUninspectedWriters bool
 	runCommand               func(context.Context, *control.Command) int

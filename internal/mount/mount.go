@@ -136,7 +136,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		return err
 	}
 	fs.mountPoint = target.path
-	server, err := target.newServer(fs.stages.NewRouter(fs.newRequestHandler()), *options)
+	server, err := target.newServer(fs.addSnapshots(fs.stages.NewRouter(fs.newRequestHandler())), *options)
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", fs.mountPoint, cmp.Or(mountpoint.CheckAvailable(), err))
 	}

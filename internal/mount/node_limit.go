@@ -28,7 +28,7 @@ const (
 // limitNodeCount returns once ctx ends, or the kernel refuses a notification. One before Linux 6.18 does.
 func (fs *fileSystem) limitNodeCount(ctx context.Context) {
 	for core.Sleep(ctx, pruneInterval) == nil {
-		if status := fs.pruneNodes(maxNodeCount, fs.server.PruneNotify); !status.Ok() {
+		if status := cmp.Or(fs.pruneNodes(maxNodeCount, fs.server.PruneNotify), fs.pruneSnapshotNodes()); !status.Ok() {
 			slog.Warn("cannot prune nodes; the kernel will forget them when memory is short", "max_node_count", maxNodeCount, "status", status)
 			return
 		}

@@ -26,7 +26,7 @@ const contentConcurrency = 32
 func (s *Session) Copy(ctx context.Context, source, destination fsclient.Link) error {
 	root := &cloneTask{cloner: &cloner{Session: s, contentSlots: semaphore.NewWeighted(contentConcurrency)}, link: destination}
 	var err error
-	_, root.source, err = s.resolveLink(ctx, source)
+	_, root.source, err = s.resolveLink(s.withSource(ctx), source)
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func (s *Session) Copy(ctx context.Context, source, destination fsclient.Link) e
 	if err != nil && (root.parent == nil || !core.IsNotFound(err)) {
 		return err
 	}
-	root.sourcePath, err = s.Client.GetPath(ctx, source)
+	root.sourcePath, err = s.Client.GetPath(s.withSource(ctx), source)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (s *Session) Copy(ctx context.Context, source, destination fsclient.Link) e
 	if err != nil {
 		return err
 	}
-	if core.IsWithin(destinationPath, root.sourcePath) {
+	if s.SourceSnapshot == 0 && core.IsWithin(destinationPath, root.sourcePath) {
 		return core.Errorf(core.KindInvalid, "cannot copy %q to %q, which is itself or inside it", root.sourcePath, destinationPath)
 	}
 	if err := walkTree(ctx, "copy", root, &s.Statistics); err != nil {
@@ -168,7 +168,7 @@ func (t *cloneTask) visitFile(ctx context.Context) (isChanged bool, err error) {
 	existing, attributes, err := t.prepareDestination(ctx)
 	isRegular := t.source.GetType() == pb.FileType_FILE_TYPE_REGULAR
 	switch {
-	case err != nil, existing != nil && (!isRegular || existing.GetId() == t.source.GetId()):
+	case err != nil, existing != nil && (!isRegular || existing.GetId() == t.source.GetId() && t.SourceSnapshot == 0):
 		return false, err
 	case !isRegular:
 		if _, err = t.createInode(ctx, attributes); t.findConcurrentCopy(ctx, err) != nil {
@@ -176,7 +176,7 @@ func (t *cloneTask) visitFile(ctx context.Context) (isChanged bool, err error) {
 		}
 		return true, err
 	}
-	input, err := t.openFile(ctx, &fsclient.Entry{Link: fsclient.Link{Name: path.Base(t.sourcePath)}, Inode: t.source}, fsclient.OpenOptions{})
+	input, err := t.openFile(t.withSource(ctx), &fsclient.Entry{Link: fsclient.Link{Name: path.Base(t.sourcePath)}, Inode: t.source}, fsclient.OpenOptions{})
 	if core.IsNotFound(err) {
 		return false, core.Errorf(core.KindNotFound, "the file was removed, or has never been saved")
 	} else if err != nil {

@@ -20,11 +20,11 @@ import (
 // Export makes the local path destination a copy of the namespace path source. It
 // overwrites files that differ and deletes nothing else. The parent of destination must exist.
 func Export(ctx context.Context, client *fsclient.Client, source, destination string, statistics *Statistics) error {
-	entry, err := client.Resolve(ctx, source, true)
+	ctx, inode, err := client.Meta().ResolveSource(ctx, source)
 	if err != nil {
 		return err
 	}
-	return exportTree(ctx, namespaceSource{client}, newNamespaceEntry(source, entry.Inode), destination, statistics)
+	return exportTree(ctx, namespaceSource{client}, newNamespaceEntry(source, inode), destination, statistics)
 }
 
 func exportTree(ctx context.Context, source exportSource, root exportedEntry, destination string, statistics *Statistics) error {

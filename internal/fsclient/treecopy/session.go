@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -16,11 +17,17 @@ import (
 type Session struct {
 	Client *fsclient.Client
 	Caller core.Credentials
+	// SourceSnapshot, unless zero, is the ID of the snapshot that Copy reads.
+	SourceSnapshot uint64
 	// NewAttributes returns the owner, group and permissions of a new copy of source in parent.
 	NewAttributes func(parent, source *pb.Inode) (*pb.AttributeChange, error)
 	// OnOverwrite, unless nil, follows the save of each file that existed or was open.
 	OnOverwrite func(*fsclient.Entry)
 	Statistics  Statistics
+}
+
+func (s *Session) withSource(ctx context.Context) context.Context {
+	return metaclient.WithSnapshot(ctx, s.SourceSnapshot)
 }
 
 // checkAccess requires access, a mask as in access(2), to inode.
@@ -42,7 +49,7 @@ func (s *Session) listTasks(ctx context.Context, directory *pb.Inode, newTask fu
 			yield(nil, err)
 			return
 		}
-		for entry, err := range s.Client.Meta().ListAll(ctx, core.InodeID(directory.GetId()), true) {
+		for entry, err := range s.Client.Meta().ListAll(s.withSource(ctx), core.InodeID(directory.GetId()), true) {
 			if !yield(newTask(newChildLink(directory, string(entry.GetName())), entry.GetInode()), err) {
 				return
 			}

@@ -38,7 +38,7 @@ func (s *Session) enterDirectory(ctx context.Context, caller fuse.Caller, relati
 
 // checkCallerMount fails if caller sent its ioctl through a read-only bind mount, which the kernel does not check.
 func (s *Session) checkCallerMount(caller fuse.Caller) error {
-	if proc.IsInReadOnlyIoctl(caller.Pid, proc.FileID{Device: s.options.Device, Inode: uint64(s.opened.GetInode())}) {
+	if proc.IsInReadOnlyIoctl(caller.Pid, proc.FileID{Device: s.options.Device, Inode: getInodeNumber(s.opened)}) {
 		return mountcontrol.ErrReadOnly
 	}
 	return nil

@@ -2,13 +2,15 @@ package control
 
 import (
 	"context"
+	"path"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 func (s *Server) describeDirectory(ctx context.Context, directory Directory, response *pb.MountResponse) error {
-	paths, err := s.options.Client.Meta().GetPaths(ctx, directory.GetInode())
+	inode, relativePath := splitAtSnapshots(directory)
+	paths, err := s.options.Client.Meta().GetPaths(ctx, inode)
 	if err != nil {
 		return err
 	}
@@ -19,7 +21,7 @@ func (s *Server) describeDirectory(ctx context.Context, directory Directory, res
 		ConfigPath:      []byte(s.options.Endpoint.Config().Path),
 		CertificateName: s.options.Endpoint.Identity().Name,
 		Site:            uint32(s.options.Endpoint.Identity().Site),
-		DirectoryPath:   []byte(paths[0]),
+		DirectoryPath:   []byte(path.Join(paths[0], relativePath)),
 	}
 	return nil
 }

@@ -80,6 +80,10 @@ func (s *Session) Ioctl(interrupted <-chan struct{}, input *fuse.IoctlIn, inputB
 }
 
 func (s *Session) executeRequest(ctx context.Context, caller fuse.Caller, request *pb.MountRequest, response *pb.MountResponse) error {
+	ctx, isAnswered, err := prepareSnapshotRequest(ctx, s.directory, request.GetOperation())
+	if isAnswered {
+		return err
+	}
 	switch request.GetOperation() {
 	case pb.MountOperation_MOUNT_OPERATION_DESCRIBE:
 		return s.describeDirectory(ctx, s.directory, response)
@@ -137,7 +141,7 @@ func (s *Session) executeRequest(ctx context.Context, caller fuse.Caller, reques
 		}
 		return s.options.Client.FlushGlobalSubtrees(ctx, treePath)
 	case pb.MountOperation_MOUNT_OPERATION_GET_TOKEN:
-		response.DirectoryToken = s.newDirectoryToken(s.directory.GetInode())
+		response.DirectoryToken = s.newDirectoryToken(s.directory.GetInode(), getSnapshotID(s.directory))
 		return nil
 	case pb.MountOperation_MOUNT_OPERATION_START_COPY, pb.MountOperation_MOUNT_OPERATION_START_REMOVAL:
 		return s.startTreeJob(caller, request)

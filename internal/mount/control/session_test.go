@@ -191,13 +191,14 @@ func TestCommandsAreLimitedAndEndWithTheirSessions(t *testing.T) {
 
 func TestDirectoryTokenIsValidOnlyAtItsServer(t *testing.T) {
 	server := NewServer(t.Context(), Options{})
-	source := &pb.CopySource{DirectoryToken: server.newDirectoryToken(7), Name: []byte("a")}
-	link, err := server.decodeCopySource(source)
+	source := &pb.CopySource{DirectoryToken: server.newDirectoryToken(7, 5), Name: []byte("a")}
+	link, snapshot, err := server.decodeCopySource(source)
 	require.NoError(t, err)
+	require.EqualValues(t, 5, snapshot)
 	require.Equal(t, fsclient.Link{Parent: 7, Name: "a"}, link)
-	_, err = NewServer(t.Context(), Options{}).decodeCopySource(source)
+	_, _, err = NewServer(t.Context(), Options{}).decodeCopySource(source)
 	require.Error(t, err)
 	source.DirectoryToken[0]++
-	_, err = server.decodeCopySource(source)
+	_, _, err = server.decodeCopySource(source)
 	require.Error(t, err)
 }

@@ -28,19 +28,20 @@ import (
 // jobPollTimeout is how long a poll waits for its job to finish.
 const jobPollTimeout = 200 * time.Millisecond
 
-func (s *Server) newDirectoryToken(directory core.InodeID) []byte {
-	token := binary.AppendUvarint(nil, uint64(directory))
+func (s *Server) newDirectoryToken(directory core.InodeID, snapshot uint64) []byte {
+	token := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(directory)), snapshot)
 	signature := hmac.New(sha256.New, s.tokenKey)
 	signature.Write(token)
 	return signature.Sum(token)
 }
 
-func (s *Server) decodeCopySource(source *pb.CopySource) (fsclient.Link, error) {
-	directory, _ := binary.Uvarint(source.GetDirectoryToken())
-	if !hmac.Equal(source.GetDirectoryToken(), s.newDirectoryToken(core.InodeID(directory))) {
-		return fsclient.Link{}, core.Errorf(core.KindInvalid, "the source and the destination must be in the same mount")
+func (s *Server) decodeCopySource(source *pb.CopySource) (link fsclient.Link, snapshot uint64, err error) {
+	directory, length := binary.Uvarint(source.GetDirectoryToken())
+	snapshot, _ = binary.Uvarint(source.GetDirectoryToken()[max(length, 0):])
+	if !hmac.Equal(source.GetDirectoryToken(), s.newDirectoryToken(core.InodeID(directory), snapshot)) {
+		return fsclient.Link{}, 0, core.Errorf(core.KindInvalid, "the source and the destination must be in the same mount")
 	}
-	return fsclient.Link{Parent: core.InodeID(directory), Name: string(source.GetName())}, nil
+	return fsclient.Link{Parent: core.InodeID(directory), Name: string(source.GetName())}, snapshot, nil
 }
 
 var jobNameByOperation = map[pb.MountOperation]string{
@@ -106,10 +107,11 @@ func (s *Server) runTreeJob(ctx context.Context, job *treeJob, directory Directo
 	if request.GetOperation() == pb.MountOperation_MOUNT_OPERATION_START_REMOVAL {
 		return job.session.RemoveChildren(ctx, directory.GetInode(), ".")
 	}
-	source, err := s.decodeCopySource(request.GetSource())
+	source, snapshot, err := s.decodeCopySource(request.GetSource())
 	if err != nil {
 		return err
 	}
+	job.session.SourceSnapshot = snapshot
 	return job.session.Copy(ctx, source, getChildLink(directory, string(request.GetName())))
 }
 

@@ -31,7 +31,7 @@ func (c *Client) queryOnce(ctx context.Context, queries []*pb.Query) ([]*pb.Answ
 	if len(queries) > core.MaxQueryCount {
 		return nil, 0, core.Errorf(core.KindInvalid, "%d queries exceed the limit of %d", len(queries), core.MaxQueryCount)
 	}
-	read := &pendingRead{ctx: ctx, queries: queries, done: make(chan struct{})}
+	read := &pendingRead{ctx: ctx, queries: addressQueries(ctx, queries), done: make(chan struct{})}
 	c.mutex.Lock()
 	c.pendingReads = append(c.pendingReads, read)
 	wasIdle := !c.isDispatching

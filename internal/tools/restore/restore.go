@@ -30,6 +30,7 @@ const (
 
 // Request selects what to restore.
 type Request struct {
+	// Path may be DIRECTORY/.snapshots/NAME/REMAINDER. DIRECTORY/REMAINDER then returns to that state.
 	Path   string
 	Caller core.Credentials
 	// Time, unless zero, returns Path and everything below it to that commit time. Otherwise a file gets
@@ -105,7 +106,11 @@ func Run(ctx context.Context, client *fsclient.Client, request Request) (Report,
 		report: Report{Changes: []Change{}, ApproximatePaths: []string{}},
 	}
 	var selected plan = &undoPlan{restorer: r}
-	if !request.Time.IsZero() {
+	if source, err := r.Meta.SplitSnapshotPath(ctx, request.Path); err != nil {
+		return Report{}, err
+	} else if source != nil {
+		selected = &snapshotPlan{restorer: r, source: source}
+	} else if !request.Time.IsZero() {
 		selected = newTimePlan(r)
 	}
 	if err := selected.prepare(ctx); err != nil {
