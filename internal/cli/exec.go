@@ -71,8 +71,8 @@ func runFarmTask(command *cobra.Command, mountPath string, arguments []string) (
 	}
 	defer directory.Close()
 	// The mount attributes a request by ancestry, so orphans must stay descendants.
-	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
-		return nil, os.NewSyscallError("prctl", err)
+	if err := becomeSubreaper(); err != nil {
+		return nil, err
 	}
 	if _, err := directory.Call(ctx, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_START_TASK}); err != nil {
 		return nil, err
@@ -81,7 +81,11 @@ func runFarmTask(command *cobra.Command, mountPath string, arguments []string) (
 	if err != nil {
 		return nil, err
 	}
-	exitCode, isKilled, err := runChildProcess(command, arguments)
+	child := newChildProcess(command, arguments)
+	if err := child.Start(); err != nil {
+		return nil, err
+	}
+	exitCode, isKilled, err := waitForChildProcess(child)
 	if err != nil {
 		return nil, err
 	}
@@ -124,14 +128,19 @@ func listInheritedOutputs(mountDirectory string) (inodesByDescriptor map[int]uin
 	return inodesByDescriptor, err
 }
 
-func runChildProcess(command *cobra.Command, arguments []string) (exitCode int, isKilled bool, err error) {
+func becomeSubreaper() error {
+	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+}
+
+func newChildProcess(command *cobra.Command, arguments []string) *exec.Cmd {
 	child := exec.CommandContext(command.Context(), arguments[0], arguments[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := child.Start(); err != nil {
-		return 0, false, err
-	}
+	return child
+}
+
+func waitForChildProcess(child *exec.Cmd) (exitCode int, isKilled bool, err error) {
 	status, err := reapChildrenUntil(child.Process.Pid)
 	_ = child.Wait() // It only releases resources, because the child is already reaped.
 	if status.Signaled() {

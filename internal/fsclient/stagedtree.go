@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/failpoint"
@@ -39,20 +40,35 @@ func (c *Client) StartTree(ctx context.Context, link Link, attributes *pb.Attrib
 	if len(c.drafts.findUnnamed(link)) > 0 {
 		return nil, newExistsError(link)
 	}
-	if t.lease, err = c.getLease(ctx); err != nil {
-		return nil, err
+	ctx, cancel := context.WithTimeout(ctx, c.meta.GetTimeout())
+	defer cancel()
+	err = t.createRoot(ctx, attributes)
+	for core.GetKind(err) == core.KindLeaseEnded { // The end of that lease removes whatever the request has created.
+		err = t.createRoot(ctx, attributes)
 	}
-	if t.Root, err = t.AllocateInode(); err != nil {
-		return nil, err
-	}
-	start := &pb.CreateInode{Link: link.encode(), Inode: uint64(t.Root), Type: pb.FileType_FILE_TYPE_DIRECTORY, Attributes: attributes}
-	if err := t.submitMutation(ctx, &pb.Mutation{Caller: getCredentials(ctx), Operation: &pb.Mutation_StartTree{StartTree: start}}); err != nil {
-		if !isRefusal(err) {
-			go t.Abandon()
-		}
+	if err != nil {
 		return nil, err
 	}
 	return t, nil
+}
+
+func (t *StagedTree) createRoot(ctx context.Context, attributes *pb.AttributeChange) (err error) {
+	if t.lease, err = t.client.getLease(ctx); err != nil {
+		return err
+	}
+	if t.Root, err = t.AllocateInode(); err != nil {
+		return err
+	}
+	start := &pb.CreateInode{Link: t.Link.encode(), Inode: uint64(t.Root), Type: pb.FileType_FILE_TYPE_DIRECTORY, Attributes: attributes}
+	err = t.submitMutation(ctx, &pb.Mutation{Caller: getCredentials(ctx), Operation: &pb.Mutation_StartTree{StartTree: start}})
+	if err != nil && core.GetKind(err) != core.KindLeaseEnded && mayHaveTakenEffect(err) {
+		go t.Abandon()
+	}
+	return err
+}
+
+func mayHaveTakenEffect(err error) bool {
+	return !isRefusal(err) || core.GetKind(err) == core.KindCanceled || errors.Is(err, metaclient.ErrResent)
 }
 
 // CheckNewPath fails if a residency rule, as of the last barrier, excludes path from this site. It does no I/O.
@@ -114,25 +130,30 @@ func (t *StagedTree) Publish(ctx context.Context) error {
 		Durable: !rules.HasSiteDurabilityWithin(t.Path), Caller: getCredentials(ctx),
 		Operation: &pb.Mutation_PublishTree{PublishTree: &pb.PublishTree{Tree: t.encode(), Path: []byte(t.Path)}},
 	})
-	if err != nil && (!isRefusal(err) || errors.Is(err, metaclient.ErrResent)) {
+	if err != nil && mayHaveTakenEffect(err) {
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	return err
 }
 
-// Abandon has the meta nodes remove the tree, unless it is published. After a failure it tries again in the background.
+// abandonTimeout covers the round trips to another site's directory.
+const abandonTimeout = time.Second
+
+// Abandon has the meta nodes remove the tree, unless it is published. After abandonTimeout it continues in the background.
 func (t *StagedTree) Abandon() {
-	if t.HasLostLease() || t.client.lifetime.Err() != nil {
-		return
-	}
-	err := t.submitMutation(t.client.lifetime, &pb.Mutation{Operation: &pb.Mutation_AbandonTree{AbandonTree: t.encode()}})
-	if err == nil || isRefusal(err) {
-		return
-	}
-	slog.Debug("cannot abandon a staged tree yet", "path", t.Path, "error", err)
+	done, ctx := make(chan struct{}), t.client.lifetime
 	go func() {
-		if core.Sleep(t.client.lifetime, core.LeaseRenewInterval) == nil {
-			t.Abandon()
+		defer close(done)
+		for err := ctx.Err(); err == nil && !t.HasLostLease(); err = core.Sleep(ctx, core.LeaseRenewInterval) {
+			err := t.submitMutation(ctx, &pb.Mutation{Operation: &pb.Mutation_AbandonTree{AbandonTree: t.encode()}})
+			if err == nil || core.IsNotFound(err) {
+				return
+			}
+			slog.Debug("cannot abandon a staged tree yet", "path", t.Path, "error", err)
 		}
 	}()
+	select {
+	case <-done:
+	case <-time.After(abandonTimeout):
+	}
 }

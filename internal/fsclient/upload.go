@@ -22,8 +22,15 @@ const uploaderWindow = 64 << 20
 
 // Uploader stores local files as chunks, ahead of their commits. It is safe for concurrent use, but an Upload is not.
 type Uploader struct {
-	client *Client
-	window *semaphore.Weighted
+	client   *Client
+	window   *semaphore.Weighted
+	progress core.Progress
+}
+
+// WithSaveTimeout returns a context that ends after save_timeout without the progress of an upload, or a call of recordProgress.
+func (u *Uploader) WithSaveTimeout(ctx context.Context) (_ context.Context, cancel context.CancelFunc, recordProgress func()) {
+	ctx, cancel = u.progress.WithIdleTimeout(ctx, u.client.getSaveTimeout(commitTimeoutMargin), errSaveTimeout)
+	return ctx, cancel, u.progress.Record
 }
 
 // NewUploader returns an Uploader with a window of its own.
@@ -174,9 +181,10 @@ func (u *Uploader) storeChunk(ctx context.Context, file LocalFile, target conten
 	chunk := core.NewChunk(result.GetOffset(), data)
 	if previous.GetLength() == chunk.GetLength() && previous.GetChecksum() == chunk.GetChecksum() {
 		proto.Merge(result, previous)
+		u.progress.Record()
 		return nil
 	}
-	return u.client.buffers.RunUpload(ctx, target, int64(len(data)), func(onProgress func()) error {
+	return u.client.buffers.RunUpload(ctx, target, int64(len(data)), u.progress.Record, func(onProgress func()) error {
 		if err := u.client.Barrier(ctx); err != nil { // No byte may leave against a residency rule that this site has.
 			return err
 		}

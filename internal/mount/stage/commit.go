@@ -33,23 +33,27 @@ const (
 // Commit makes the tree durable and visible, or fails and leaves it to Close. It counts what it has created in statistics.
 // The changes of ctx's caller fail once it has lost a lock.
 func (t *Tree) Commit(ctx context.Context, statistics *treecopy.Statistics) (err error) {
-	defer context.AfterFunc(ctx, t.stopUploads)()
 	if err := t.freeze(ctx); err != nil {
 		return err
 	}
-	ctx = fsclient.WithCredentials(ctx, t.caller)
+	ctx, cancel, recordProgress := t.uploader.WithSaveTimeout(fsclient.WithCredentials(ctx, t.caller))
+	defer cancel()
+	context.AfterFunc(ctx, t.stopUploads) // The commit waits for those in progress.
 	for attempt := range maxCommitAttemptCount {
 		if attempt > 0 || t.destination.HasLostLease() {
 			if err := t.restartDestination(ctx); err != nil {
 				return err
 			}
 		}
-		err = (&commit{Tree: t, statistics: statistics, inodes: map[*node]core.InodeID{t.root: t.destination.Root}}).run(ctx)
+		err = (&commit{Tree: t, statistics: statistics, recordProgress: recordProgress, inodes: map[*node]core.InodeID{t.root: t.destination.Root}}).run(ctx)
 		t.isPublished = err == nil
 		isRepeatable := slices.Contains([]core.ErrorKind{core.KindLeaseEnded, core.KindConflict, core.KindUnprotected}, core.GetKind(err))
 		if !isRepeatable || errors.Is(err, fsclient.ErrOutcomeUnknown) {
 			break
 		}
+	}
+	if cause := context.Cause(ctx); err != nil && cause != nil {
+		return fmt.Errorf("%w: %w", cause, err)
 	}
 	return err
 }
@@ -98,8 +102,9 @@ func (n *node) describeAttributes() *pb.AttributeChange {
 // commit is one attempt to fill and publish Tree.destination.
 type commit struct {
 	*Tree
-	statistics *treecopy.Statistics
-	inodes     map[*node]core.InodeID
+	statistics     *treecopy.Statistics
+	recordProgress func()
+	inodes         map[*node]core.InodeID
 
 	// Each of levels has the directories of one depth. files has the first name of every other new inode.
 	levels [][]entry
@@ -250,7 +255,10 @@ func (c *commit) submitBatches(ctx context.Context, entries []entry, add func(*p
 			size += proto.Size(add(batch, entries[count]))
 		}
 		entries = entries[count:]
-		tasks.Go(func() error { return c.destination.CreateEntries(taskContext, batch) })
+		tasks.Go(func() error {
+			defer c.recordProgress() // An error ends the commit.
+			return c.destination.CreateEntries(taskContext, batch)
+		})
 	}
 	if err := tasks.Wait(); err != nil {
 		return err
@@ -315,5 +323,6 @@ func (c *commit) createLink(ctx context.Context, e entry) error {
 		return fmt.Errorf("link %q: %w", e.getEntryPath(), err)
 	}
 	c.statistics.ChangedFiles.Add(1)
+	c.recordProgress()
 	return nil
 }

@@ -114,11 +114,12 @@ func (r router) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out *fuse
 	if n == nil {
 		return r.RawFileSystem.SetAttr(cancel, input, out)
 	}
-	sender := input.Uid
+	sender := input.Caller.Uid // input.Uid is the new owner.
 	return n.serveRequest(&input.InHeader, accessChange, func() error {
 		uid, setsUID := input.GetUID()
 		gid, setsGID := input.GetGID()
-		if isSquashed := sender != input.Uid; isSquashed && (setsUID && uid != input.Uid || setsGID && gid != input.Gid && gid != n.attributes.GetGid()) {
+		changesOwner := setsUID && uid != input.Caller.Uid || setsGID && gid != input.Caller.Gid && gid != n.attributes.GetGid()
+		if isSquashed := sender != input.Caller.Uid; isSquashed && changesOwner {
 			return syscall.EPERM
 		}
 		defer n.fillAttributes(&out.Attr)
