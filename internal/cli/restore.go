@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/restore"
 )
@@ -117,7 +118,7 @@ func runRestore(command *cobra.Command, client *fsclient.Client, request restore
 	progress := console.StartProgress(command, "Restoring")
 	request.OnProgress = func(completedCount, totalCount int64) { progress.SetCompleted(completedCount, totalCount, "") }
 	report := restoreReport{DryRun: request.DryRun}
-	report.Report, err = restore.Run(command.Context(), client, request)
+	report.Report, err = restore.Run(metaclient.WithAuthor(command.Context(), request.Caller.UID), client, request)
 	progress.Stop()
 	if err != nil {
 		return err

@@ -33,6 +33,7 @@ type versionReport struct {
 	// EarlierFile marks a file that had the path before the latest one. Its version numbers are its own.
 	EarlierFile   bool   `json:"earlier_file"`
 	SymlinkTarget string `json:"symlink_target,omitempty"`
+	core.Author
 }
 
 type deletionReport struct {
@@ -81,7 +82,7 @@ func newVersionReport(client siteClient, entry *restore.Entry, held restore.Held
 		EarlierFile: held.Inode.GetId() != entry.GetLatest().GetId(), SymlinkTarget: string(held.Inode.GetSymlinkTarget()),
 	}
 	if held.Version != nil {
-		report.Origin = client.getLocationName(held.Version.GetOrigin())
+		report.Origin, report.Author = client.getLocationName(held.Version.GetOrigin()), core.DecodeAuthor(held.Version.GetAuthor())
 	}
 	if !report.Current {
 		report.EndTime = time.Unix(0, held.EndTime)
@@ -105,6 +106,9 @@ func (r versionReport) printText(output io.Writer) {
 	}
 	if r.Origin != "" {
 		state += ", saved at " + r.Origin
+	}
+	if author := core.FormatAuthor(r.Author); author != "" {
+		state += " by " + console.EscapeText(author)
 	}
 	fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", label, r.Time.Format(time.RFC3339Nano), size, state)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/tools/changefeed"
@@ -110,6 +111,10 @@ func followChanges(ctx context.Context, meta *metaclient.Client, request changef
 
 func printWatchEvent(output io.Writer, event changefeed.Event) {
 	if event.Type != changefeed.Checkpoint {
-		fmt.Fprintf(output, "%s\t%s\t%s\n", event.Cursor, event.Type, console.EscapeText(event.Path))
+		fmt.Fprintf(output, "%s\t%s\t%s", event.Cursor, event.Type, console.EscapeText(event.Path))
+		if author := core.FormatAuthor(core.Author{User: event.User, UID: event.UID, Machine: event.Machine}); author != "" {
+			fmt.Fprintf(output, "\t%s", console.EscapeText(author))
+		}
+		fmt.Fprintln(output)
 	}
 }

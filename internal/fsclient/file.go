@@ -96,7 +96,7 @@ type File struct {
 func (c *Client) newFile(link Link, options OpenOptions) *File {
 	file := &File{client: c, options: options, link: link, openTime: time.Now(), operations: semaphore.NewWeighted(1)}
 	file.store = newChunkStore(c, file.readTarget)
-	file.store.isUncached = options.Uncached
+	file.store.isUncached, file.store.loadSource = options.Uncached, newLoadSource(link, options)
 	if options.Write {
 		file.draftID = c.drafts.lastDraftID.Add(1)
 	}
@@ -331,6 +331,7 @@ func (f *File) applyCountedChange(ctx context.Context, change content.Change) er
 		err = f.applyTrackedChange(ctx, change)
 	}
 	if err == nil {
+		f.store.recordWrite(len(change.Data))
 		err = f.checkWriteQuotas(ctx, len(change.Data))
 	}
 	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge && len(change.Data) == 0 {

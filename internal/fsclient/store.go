@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/load"
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
@@ -24,6 +25,7 @@ type chunkStore struct {
 	client       *Client
 	targetReader func(context.Context) (*observation, error)
 	isUncached   bool
+	loadSource   load.Source
 	openPolicy   *activePolicy
 	// requiresOffSiteCopy applies even in offline mode.
 	requiresOffSiteCopy bool
@@ -132,6 +134,7 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 	})
 	if err == nil {
 		savedBytes.Add(float64(len(data)))
+		s.recordUpload(locations, len(data))
 		return locations, nil
 	}
 	// The chunk may have reached any location, where no residency rule could find it by its path.
@@ -160,6 +163,7 @@ func (s *chunkStore) ReadChunk(ctx context.Context, chunk *pb.Chunk, buffer []by
 	}
 	err := s.readFromLocations(ctx, chunk, buffer, offset)
 	if err == nil {
+		s.recordRead(chunk, len(buffer))
 		if offset == 0 {
 			s.rememberChunks(chunk)
 		}

@@ -52,6 +52,7 @@ type leaseReport struct {
 	purgedPolicyRevision uint64
 	expiredLeases        []uint64
 	failedSaves          []*pb.FailedSaveSummary
+	loads                []*pb.ClientLoad
 }
 
 func newLeaseTable() *leaseTable {
@@ -87,6 +88,9 @@ func (t *leaseTable) advanceClock(activeLeases []*pb.Lease, current position) *l
 		report.purgedPolicyRevision = min(report.purgedPolicyRevision, state.renewal.GetPurgedPolicyRevision())
 		if summary := state.renewal.GetFailedSaves(); summary != nil {
 			report.failedSaves = append(report.failedSaves, summary)
+		}
+		if load := state.renewal.GetLoad(); load != nil && state.silentTickCount <= maxLoadAgeTicks {
+			report.loads = append(report.loads, load)
 		}
 		report.liveFileCount += uint64(state.renewal.GetLiveFileCount())
 		pinsIndex = min(pinsIndex, state.renewal.GetPinsIndex())

@@ -28,6 +28,7 @@ func (s *server) RenewLease(ctx context.Context, request *pb.RenewLeaseRequest) 
 	if summary := request.GetFailedSaves(); summary != nil {
 		request.FailedSaves = sanitizeFailedSaves(summary, transport.GetPeerIdentity(ctx).Name)
 	}
+	request.Load = sanitizeLoad(request.GetLoad())
 	response, err := s.renewals.relayRequest(&pb.RelayLeasesRequest{Renewals: []*pb.RenewLeaseRequest{request}}, s.sendToLeader)
 	if slices.Contains(response.GetUnknownLeases(), request.GetLease()) {
 		// Only a barrier tells an ended lease from one that a deposed leader has not applied.

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.MetaStatus, error) {
+func (s *server) GetStatus(ctx context.Context, request *pb.MetaStatusRequest) (*pb.MetaStatus, error) {
 	siteState, err := s.excerpts.adaptSiteState(ctx, s.state.siteState.Load())
 	if err != nil {
 		return nil, err
@@ -46,6 +46,9 @@ func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.Me
 			status.HasLossConsent = s.replicator.HasLossConsent()
 		}
 		status.Ready = groupStatus.Ready && status.ServingRefusal == ""
+		if status.Ready && transport.GetPeerIdentity(ctx).Role == config.RoleAdmin {
+			s.addUsageStatus(view, request, status)
+		}
 		return err
 	})
 	return status, err

@@ -81,7 +81,7 @@ func (r *eventResolver) resolveEvents(record *pb.Record) (events []*pb.WatchEven
 				Type: event.GetType(), Path: r.resolveLink(link, record.GetTime()), PreviousPath: r.resolveLink(event.GetPreviousLink(), record.GetTime()),
 				Directory: link.GetParent(), PreviousDirectory: event.GetPreviousLink().GetParent(),
 				Inode: event.GetInode(), FileType: event.GetFileType(), VersionNumber: event.GetVersionNumber(), Size: event.GetSize(),
-				Origin: record.GetOrigin(), Time: record.GetTime(),
+				Origin: record.GetOrigin(), Time: record.GetTime(), Author: record.GetAuthor(),
 			})
 		}
 	}

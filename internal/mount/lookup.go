@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/load"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mount/task"
@@ -16,6 +17,7 @@ import (
 // entryRequest is a request that answers with a directory entry.
 type entryRequest struct {
 	thread uint32
+	uid    uint32
 	parent *node
 	name   string
 	epoch  uint64            // The directory epoch before the client was called.
@@ -28,7 +30,7 @@ type entryRequest struct {
 }
 
 func (fs *fileSystem) newEntryRequest(header *fuse.InHeader, name string, out *fuse.EntryOut) entryRequest {
-	return entryRequest{thread: header.Pid, parent: fs.getNode(header.NodeId), name: name, epoch: fs.directoryEpoch.Load(), out: out}
+	return entryRequest{thread: header.Pid, uid: header.Uid, parent: fs.getNode(header.NodeId), name: name, epoch: fs.directoryEpoch.Load(), out: out}
 }
 
 func (r entryRequest) getLink() fsclient.Link { return r.parent.getChildLink(r.name) }
@@ -39,6 +41,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fuse.OK
 	}
 	request := fs.newEntryRequest(header, name, out)
+	fs.client.Meta().RecordLoad(load.Source{UID: header.Uid, Directory: uint64(request.parent.inode)}, load.Amount{Operations: 1})
 	fs.moveEntryInUse(request)
 	if status := fs.startLookup(request); !status.Ok() {
 		return status

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/intent"
 	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -143,7 +144,7 @@ func (fs *fileSystem) createLink(request entryRequest, target *node) (intent.Res
 	fs.runLocked(func() { inode, isDraft = core.InodeID(target.getAttributes().GetId()), target.getDraft() != nil })
 	ctx, cancel := fs.withCallerUnlessSaving(request.thread, isDraft)
 	defer cancel()
-	entry, err := fs.client.CreateLink(ctx, inode, request.getLink())
+	entry, err := fs.client.CreateLink(metaclient.WithAuthor(ctx, request.uid), inode, request.getLink())
 	fs.runLocked(target.expireAttributes)
 	fs.invalidateAttributes(target)
 	return fs.newEntryResult(request, "link", entry, err)
@@ -212,7 +213,7 @@ func (fs *fileSystem) removeEntry(caller *pb.Credentials, request entryRequest, 
 	ctx, cancel := fs.withCaller(request.thread)
 	defer cancel()
 	removed := fs.findAnsweredNode(request)
-	err := fs.client.RemoveExpectedInode(fsclient.WithCredentials(ctx, caller), request.getLink(), isDirectory, removal.expectedInode)
+	err := fs.client.RemoveExpectedInode(fsclient.WithCredentials(metaclient.WithAuthor(ctx, request.uid), caller), request.getLink(), isDirectory, removal.expectedInode)
 	fs.expireFileAttributes(request, removed)
 	fs.runLocked(func() {
 		if err == nil && isDirectory {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/load"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -73,6 +74,7 @@ type Client struct {
 	idleStream    *readStream
 
 	mutationCount, directoryChangeIndex atomic.Uint64
+	loadTracker                         load.Tracker
 
 	barrierIndex uint64 // Owned by the goroutine that set isDispatching.
 }

@@ -128,17 +128,19 @@ func (l *Lease) CompleteRequest(id *pb.RequestId) {
 // Mutate applies mutation at most once, and exactly once if it succeeds. A
 // mutation without a request ID gets one for the duration of the call.
 func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+	mutation = &pb.Mutation{
+		RequestId: mutation.GetRequestId(), Durable: mutation.GetDurable(), LockLease: mutation.GetLockLease(),
+		Caller: mutation.GetCaller(), Author: findAuthor(ctx, mutation), Operation: mutation.GetOperation(),
+	}
 	if mutation.GetRequestId() == nil {
-		mutation = &pb.Mutation{
-			RequestId: l.BeginRequest(), Durable: mutation.GetDurable(), LockLease: mutation.GetLockLease(),
-			Caller: mutation.GetCaller(), Operation: mutation.GetOperation(),
-		}
+		mutation.RequestId = l.BeginRequest()
 		defer l.CompleteRequest(mutation.GetRequestId())
 	}
 	defer l.client.mutationCount.Add(1)
 	sender, startTime := mutationSender{mutation: mutation}, time.Now()
 	result, err := l.client.callThroughReplica(ctx, sender.sendMutation)
 	tracing.RecordMutation(mutation, result, tracing.StageMount, startTime, time.Now())
+	l.client.recordMutationLoad(mutation, result)
 	if (core.GetKind(err) == core.KindLeaseEnded || core.EncodeError(err).GetNotExecuted()) && sender.mayHaveTakenEffect() {
 		err = fmt.Errorf("%w: %w", err, ErrResent)
 	}
@@ -167,6 +169,9 @@ func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint6
 		}
 		if summarizeFailedSaves := l.client.options.SummarizeFailedSaves; summarizeFailedSaves != nil && !l.isExtension {
 			request.FailedSaves = summarizeFailedSaves()
+		}
+		if !l.isExtension {
+			request.Load = l.client.takeLoadReport()
 		}
 		request.LiveFileCount = l.liveFileCount.Load()
 		requestTime := time.Now()

@@ -53,6 +53,10 @@ type Event struct {
 	Site         string    `json:"site,omitzero"` // Where the change was made.
 	Time         time.Time `json:"time,omitzero"`
 	Cursor       string    `json:"cursor"` // Resumes after this event.
+	// UID and Machine are behind the change, as their client reported them. UID is nil for a change by an earlier release.
+	UID     *uint32 `json:"uid,omitzero"`
+	User    string  `json:"user,omitzero"` // The name of UID on this machine, or else the number.
+	Machine string  `json:"machine,omitzero"`
 
 	inode, directory, previousDirectory uint64
 }
@@ -107,6 +111,7 @@ func Follow(ctx context.Context, meta *metaclient.Client, request Request) iter.
 }
 
 func decodeEvent(meta *metaclient.Client, event *pb.WatchEvent) Event {
+	author := core.DecodeAuthor(event.GetAuthor())
 	return Event{
 		Type:         eventTypes[event.GetType()],
 		Path:         string(event.GetPath()),
@@ -117,6 +122,8 @@ func decodeEvent(meta *metaclient.Client, event *pb.WatchEvent) Event {
 		Site:         meta.Config().GetLocationName(core.Location(event.GetOrigin())),
 		Time:         time.Unix(0, event.GetTime()),
 		Cursor:       event.GetCursor(),
+
+		UID: author.UID, User: author.User, Machine: author.Machine,
 
 		inode: event.GetInode(), directory: event.GetDirectory(), previousDirectory: event.GetPreviousDirectory(),
 	}

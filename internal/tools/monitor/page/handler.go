@@ -26,10 +26,11 @@ var (
 	staticFiles embed.FS
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-		"formatCount": func(count uint64, noun string) string { return english.Plural(int(count), noun, "") },
-		"join":        strings.Join,
-		"formatRate":  func(bytesPerSecond float64) string { return humanize.SIWithDigits(8*bytesPerSecond, 1, "bit/s") },
-		"formatTime":  func(value time.Time) string { return value.UTC().Format(time.DateTime) + " UTC" },
+		"formatCount":  func(count uint64, noun string) string { return english.Plural(int(count), noun, "") },
+		"join":         strings.Join,
+		"loadHeadings": func() []string { return monitor.LoadHeadings },
+		"formatRate":   func(bytesPerSecond float64) string { return humanize.SIWithDigits(8*bytesPerSecond, 1, "bit/s") },
+		"formatTime":   func(value time.Time) string { return value.UTC().Format(time.DateTime) + " UTC" },
 	}).Parse(templateSource))
 )
 

@@ -37,6 +37,7 @@ type Page struct {
 type sample struct {
 	*monitor.Status
 	LinkHistories []linkHistory
+	Load          *monitor.Load
 }
 
 // details cost a namespace survey and a lease, so they are collected only while someone views the page.
@@ -59,8 +60,20 @@ type measurement struct {
 func New(ctx context.Context, endpoint *transport.Endpoint) *Page {
 	page := &Page{endpoint: endpoint, viewed: make(chan struct{}, 1)}
 	page.details.Store(&details{})
-	page.sample.Store(newSample(&sample{}, monitor.CollectStatus(ctx, endpoint)))
+	page.collectSample(ctx, &sample{})
 	return page
+}
+
+func (p *Page) collectSample(ctx context.Context, previous *sample) {
+	var group sync.WaitGroup
+	var load *monitor.Load
+	group.Go(func() {
+		load = monitor.CollectLoad(ctx, p.endpoint, p.endpoint.Config().Sites, 0, monitor.DefaultLoadLimit)
+	})
+	next := newSample(previous, monitor.CollectStatus(ctx, p.endpoint))
+	group.Wait()
+	next.Load = load
+	p.sample.Store(next)
 }
 
 // Run keeps the page current until ctx ends.
@@ -68,7 +81,7 @@ func (p *Page) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() {
 		for core.Sleep(ctx, sampleInterval) == nil {
-			p.sample.Store(newSample(p.sample.Load(), monitor.CollectStatus(ctx, p.endpoint)))
+			p.collectSample(ctx, p.sample.Load())
 		}
 	})
 	core.RunPeriodically(ctx, detailInterval, func() {
@@ -111,4 +124,8 @@ func (p *Page) readMeasurements(ctx context.Context, view monitor.View) ([]canar
 func (*Page) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
-func (p *Page) Collect(metrics chan<- prometheus.Metric) { p.sample.Load().CollectMetrics(metrics) }
+func (p *Page) Collect(metrics chan<- prometheus.Metric) {
+	latest := p.sample.Load()
+	latest.CollectMetrics(metrics)
+	latest.Load.CollectMetrics(metrics)
+}
