@@ -14,13 +14,17 @@ import (
 // limitImportRate lets receiver import recordsPerSecond of stream from now on.
 func (s *scenario) limitImportRate(stream, receiver actor, recordsPerSecond float64) {
 	startTime, startPosition := s.now, receiver.getStatus().Vector.Get(stream.id)
+	s.limitImports(stream, receiver, func() uint64 { return startPosition + uint64((s.now-startTime).Seconds()*recordsPerSecond) })
+}
+
+// limitImports keeps the records of stream above getLimit from receiver.
+func (s *scenario) limitImports(stream, receiver actor, getLimit func() uint64) {
 	s.dropsMessage = func(path link, envelope *pb.Envelope) bool {
 		records := envelope.GetSegment().GetRecords()
 		if path.to != receiver.id || len(records) == 0 || core.SiteID(records[0].GetSite()) != stream.id {
 			return false
 		}
-		limit := startPosition + uint64((s.now-startTime).Seconds()*recordsPerSecond)
-		if end := slices.IndexFunc(records, func(record *pb.Record) bool { return record.GetPosition() > limit }); end >= 0 {
+		if end := slices.IndexFunc(records, func(record *pb.Record) bool { return record.GetPosition() > getLimit() }); end >= 0 {
 			envelope.GetSegment().Records = records[:end]
 		}
 		return false

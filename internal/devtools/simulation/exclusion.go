@@ -37,9 +37,9 @@ func (s *simulation) startExclusionFaults() {
 	var startCut func()
 	startCut = func() {
 		if !s.faultsStopped {
-			duration := s.exclusionTimeout + s.drawDuration(faultDuration/2)
+			duration := s.exclusionTimeout + 4*time.Second + s.drawDuration(faultDuration/3)
 			s.scheduleEvent(duration, s.injectLongCut())
-			s.scheduleEvent(duration/2+s.drawDuration(duration), startCut)
+			s.scheduleEvent(duration*3/4+s.drawDuration(duration/2), startCut)
 		}
 	}
 	s.scheduleEvent(s.drawDuration(2*time.Second), startCut)
@@ -154,7 +154,7 @@ func (s *site) checkExclusionCommand(command *pb.Command, result *namespace.Resu
 		s.countEvent("change of exclusions", "site", s.id, "excluded", command.GetExcludeSites().GetSites())
 	}
 	mayShowMore := command.GetRecovery() != nil || command.GetImport() != nil && (result.ControlChanged || s.isExcluded())
-	if mayShowMore && slices.Contains(s.listTrustedSites(), s) {
+	if mayShowMore && !s.retiring && !s.outdated && s.isServing() {
 		s.checkCopies()
 	}
 }

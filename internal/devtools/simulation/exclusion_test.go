@@ -16,8 +16,10 @@ const exclusionDuration = time.Minute
 
 func TestExclusionSeeds(t *testing.T) {
 	runSeeds(t, func(seed uint64, logger *slog.Logger) (Summary, error) {
-		return runSeedWith(seed, logger, func(s *simulation) {
+		return runSeedFaults(seed, logger, func(s *simulation) {
 			s.startExclusionFaults()
+			s.runFor(s.exclusionTimeout + faultDuration/3) // The other faults then strike sites that have deleted chunks.
+			s.startFaults()
 			if seed%3 == 0 {
 				s.startOfflineFaults()
 			}
@@ -174,6 +176,38 @@ func TestSiteIsNotExcludedFromWhatItsClientWrote(t *testing.T) {
 func (a actor) withRequestID(mutation *pb.Mutation) *pb.Mutation {
 	mutation.RequestId = &pb.RequestId{Lease: a.lease.GetId(), Sequence: a.allocateID()}
 	return mutation
+}
+
+func TestReturningSiteHidesASnapshotOfADeletedChunk(t *testing.T) {
+	s := newScenario(t)
+	heal := s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	chunk, directory := s.lon.saveFileWithout("frame", s.van), uint64(s.lon.directory)
+	s.lon.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_CreateSnapshot{CreateSnapshot: &pb.CreateSnapshot{Directory: directory, Name: []byte("daily"), Nonce: 1}}})
+	snapshot, err := s.lon.getView().GetSnapshotByName(s.lon.directory, []byte("daily"))
+	require.NoError(t, err)
+	s.lon.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_FinishSnapshot{FinishSnapshot: &pb.FinishSnapshot{Directory: directory, Id: snapshot.GetId()}}})
+	s.lon.saveFileWithout("frame", s.van)
+	s.runFor(collectionDuration)
+	require.Equal(t, 2, s.countCopies(chunk), "the snapshot holds the expired version")
+
+	position := s.lon.getStatus().Vector.Get(s.lon.id)
+	s.lon.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_DeleteSnapshot{DeleteSnapshot: &pb.DeleteSnapshot{Directory: directory, Id: snapshot.GetId()}}})
+	ids, _, err := s.lon.getView().ListReviewable(s.lon.id, nil, core.MaxListCount)
+	require.NoError(t, err)
+	s.lon.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_ReviewPreserved{ReviewPreserved: &pb.ReviewPreserved{Ids: ids}}})
+	s.runFor(collectionDuration)
+	require.Zero(t, s.countCopies(chunk))
+
+	s.limitImports(s.lon, s.van, func() uint64 { return position })
+	heal()
+	s.runFor(collectionDuration)
+	view, err := s.van.getView().OpenSnapshot(snapshot.GetId())
+	require.NoError(t, err)
+	inode, err := view.Lookup(s.lon.directory, []byte("frame"), true)
+	require.NoError(t, err)
+	require.Equal(t, chunk.GetId(), inode.GetVersion().GetChunks()[0].GetId())
+	require.True(t, s.van.isHidden(inode.GetId(), inode.GetVersion()))
 }
 
 func TestRetirementEndsTheExclusionsOfItsSite(t *testing.T) {

@@ -58,13 +58,30 @@ func (s *site) drainBacklog(isSelected func(namespace.BacklogEntry) bool) {
 		case entry.Path != "":
 			link, err := s.getView().GetLatestLink(core.InodeID(entry.GetInode()))
 			s.checkError(err)
-			s.submitMutation(newRemove(link, false), ignoreOutcome)
+			s.submitMutation(newRemove(link, false), func(_ *pb.MutationResult, err error) {
+				if core.GetKind(err) == core.KindUnreachable && s.workloadStopped { // It has a hard link in another site's directory.
+					s.saveAgain(link)
+				}
+			})
 		}
 		request.Copies = append(request.Copies, deferred)
 	}
 	if len(request.Copies) > 0 {
 		s.submitMutation(&pb.Mutation{Operation: &pb.Mutation_AddDeferredCopies{AddDeferredCopies: request}}, ignoreOutcome)
 	}
+}
+
+// saveAgain replaces the content of the file at link, under a lease of its own.
+func (s *site) saveAgain(link *pb.Link) {
+	s.submitMutation(newGrantLease(), func(result *pb.MutationResult, err error) {
+		if err != nil {
+			return
+		}
+		writer, file := &client{site: s, lease: result.GetLease()}, s.findInode(link)
+		commit := writer.newCommit(nil, pb.CommitMode_COMMIT_MODE_REPLACE, file.GetVersion(), writer.newInlineChunk())
+		commit.GetCommitFile().Inode = file.GetId()
+		writer.submitRequest(commit, func(*pb.MutationResult, error) { writer.abandonLease() })
+	})
 }
 
 // listReachableLocations counts the bucket as reachable if any other site is.
@@ -116,8 +133,8 @@ func (s *site) checkSecondCopies(record *pb.Record) {
 	}
 	for _, effect := range record.GetEffects() {
 		for _, added := range effect.GetAddVersion().GetVersion().GetChunks() {
-			chunk, _, err := s.getView().FindChunk(core.ChunkID(added.GetId()))
-			if err != nil || core.GetLocations(added).SurvivesSiteLoss() {
+			chunk, inode, err := s.getView().FindChunk(core.ChunkID(added.GetId()))
+			if err != nil || core.GetLocations(added).SurvivesSiteLoss() || !s.needsCopies(inode, chunk) {
 				continue
 			}
 			s.counts["import of a deferred copy"]++

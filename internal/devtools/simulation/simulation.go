@@ -37,12 +37,18 @@ func RunSeed(seed uint64, logger *slog.Logger) (Summary, error) {
 }
 
 func runSeedWith(seed uint64, logger *slog.Logger, startOtherFaults func(*simulation)) (Summary, error) {
+	return runSeedFaults(seed, logger, func(s *simulation) {
+		s.startFaults()
+		startOtherFaults(s)
+	})
+}
+
+func runSeedFaults(seed uint64, logger *slog.Logger, startFaults func(*simulation)) (Summary, error) {
 	s := newSimulation(seed, 2+int(seed%5), logger)
 	defer s.close()
 	s.createFixtures()
 	s.startWorkload()
-	s.startFaults()
-	startOtherFaults(s)
+	startFaults(s)
 	if isUpgradeSeed(seed) {
 		s.scheduleEvent(s.drawDuration(faultDuration), func() { s.submitAdminMutation(newRaiseClusterVersion) })
 	}

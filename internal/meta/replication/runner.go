@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -126,7 +125,6 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 		PreviousPeers:    previousPeers,
 		PreviousPeersAge: previousPeersAge,
 		RecordRetention:  recordRetention,
-		ExclusionTimeout: math.MaxInt64, // No site is excluded yet.
 		Logger:           slog.Default(),
 	})
 	if err != nil {
