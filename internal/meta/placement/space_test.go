@@ -44,6 +44,20 @@ func TestRepairAfterASilenceLeavesTheSaveReserve(t *testing.T) {
 	require.Equal(t, core.NewLocationSet(reserved, spare), getMissing(view, 0), "the repair after a retirement may use the reserve")
 }
 
+func TestRepairResumesWhenASiteLeavesItsSaveReserve(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.saveFile("/frame", lon, van)
+		advanceTime(time.Second)
+		c.runLocked(func() { c.nearlyFull, c.unreachable = core.NewLocationSet(mum), core.NewLocationSet(van) })
+		advanceTime(15 * time.Minute)
+		require.True(t, c.getSiteStatus(mum).GetInSaveReserve())
+		c.requireInstances("/frame", lon, van)
+		c.runLocked(func() { c.nearlyFull = 0 })
+		advanceTime(time.Minute)
+		c.requireInstances("/frame", lon, mum)
+	})
+}
+
 func TestTimeUntilFull(t *testing.T) {
 	var meter growthMeter
 	now := time.Now()

@@ -23,6 +23,7 @@ type volumeState struct {
 	generations map[copyKey]uint32
 	transfers   []copyKey
 	full        core.LocationSet
+	nearlyFull  core.LocationSet // They store four times their free space.
 	corrupt     core.LocationSet // Their copies fail verification.
 	incarnation uint64
 	downVolume  string // Refuses deletions.
@@ -123,6 +124,8 @@ func (v simulatedVolumes) GetStatus(context.Context) (statuses []volumeclient.No
 	status.ReachableLocations = uint64(core.NewLocationSet(lon, van, mum))
 	if v.full.Contains(v.location) {
 		status.AvailableBytes = 0
+	} else if v.nearlyFull.Contains(v.location) {
+		status.StoredBytes, status.AvailableBytes = status.CapacityBytes/5*4, status.CapacityBytes/5
 	}
 	for index := range core.SiteCopyCount {
 		statuses = append(statuses, volumeclient.NodeStatus{Node: fmt.Sprint(index), Status: status})
