@@ -172,7 +172,7 @@ func (s *changeSet) addMutation(mutation *pb.Mutation) {
 		s.addLocationChanges(operation.DropLocations.GetChanges())
 	case *pb.Mutation_ReserveName, *pb.Mutation_SetLock, *pb.Mutation_GrantLease, *pb.Mutation_EndLease, *pb.Mutation_ExpireSaveOutcomes,
 		*pb.Mutation_CreateSnapshot, *pb.Mutation_FinishSnapshot, *pb.Mutation_DeleteSnapshot, *pb.Mutation_ReviewPreserved,
-		*pb.Mutation_Flush, *pb.Mutation_SetPrefetchPins, *pb.Mutation_RevokeLeases,
+		*pb.Mutation_Flush, *pb.Mutation_SetPrefetchPins, *pb.Mutation_RevokeLeases, *pb.Mutation_SetQuota, *pb.Mutation_PurgeVersions, *pb.Mutation_BackfillUsage,
 		*pb.Mutation_SetOwner, *pb.Mutation_SetNodeState, *pb.Mutation_ExpireVersions, *pb.Mutation_AcknowledgeDeletions, *pb.Mutation_SetLocalValue:
 	case *pb.Mutation_AddDeferredCopies:
 		for _, deferred := range mutation.GetAddDeferredCopies().GetCopies() {
