@@ -20,6 +20,8 @@ import (
 	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
+const snapshotsFlagUsage = "also create, read and delete snapshots of the whole run"
+
 const loadFlagUsage = "`FACTOR` on each mount's rate of operations"
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchFaultsCommand) }
@@ -46,6 +48,7 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 	mountCount := flags.Uint16("mounts", 2, "`NUMBER` of mounts per site; with 4 or more they also read from each other")
 	flags.Float64Var(&options.Load, "load", 1, loadFlagUsage)
 	flags.BoolVar(&options.HasQuota, "quota", false, "also save into directories that are at their quotas")
+	flags.BoolVar(&options.HasSnapshots, "snapshots", false, snapshotsFlagUsage)
 	flags.StringVar(&options.Cluster.Directory, "output", "", "keep the cluster, its logs and the histories in `DIR` (default: keep them only after a failure)")
 	console.AddJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -116,11 +119,11 @@ func newFaultsWorkerCommand(name, description string, run func(context.Context, 
 func newFaultsRecordCommand() *cobra.Command {
 	var workerCount, burstRate uint16
 	var load float64
-	var hasQuota bool
+	var hasQuota, hasSnapshots bool
 	var duration time.Duration
 	command := newFaultsWorkerCommand("record", "Run the workload on this machine's mounts, and record it", func(ctx context.Context, options workload.Options) error {
 		options.Load, options.ClientCount = load, options.ClientCount*int(max(workerCount, 1))
-		options.BurstRate, options.HasQuota = int(burstRate), hasQuota
+		options.BurstRate, options.HasQuota, options.HasSnapshots = int(burstRate), hasQuota, hasSnapshots
 		if duration > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithDeadline(ctx, options.StartTime.Add(duration))
@@ -137,6 +140,7 @@ Give every worker the same number of mount points. First apply this policy:
 	command.Flags().Uint16Var(&workerCount, "workers", 1, "`NUMBER` of machines that record")
 	command.Flags().Float64Var(&load, "load", 1, loadFlagUsage)
 	command.Flags().BoolVar(&hasQuota, "quota", false, "also save into each worker's directory \"limited\", once it has a quota of "+config.Size(workload.ByteLimit).String())
+	command.Flags().BoolVar(&hasSnapshots, "snapshots", false, snapshotsFlagUsage)
 	command.Flags().Uint16Var(&burstRate, "burst-rate", 0, "also save this many new `FRAMES` of 8 KiB a minute on each mount")
 	command.Flags().Var((*config.Duration)(&duration), "duration", "stop this long after the start (default: at SIGTERM or SIGINT)")
 	return command

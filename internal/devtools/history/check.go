@@ -50,6 +50,7 @@ type checker struct {
 func Check(histories []History, faults []Fault, uncertainty time.Duration) *Report {
 	c := &checker{uncertainty: uncertainty, faults: faults, outages: newOutageList(faults, uncertainty), report: newReport(faults, uncertainty)}
 	c.mergeHistories(histories)
+	snapshotOperations := c.separateSnapshotOperations()
 	c.markOfflineLosses()
 	c.indexVersions()
 	c.collectAudits()
@@ -68,6 +69,7 @@ func Check(histories []History, faults []Fault, uncertainty time.Duration) *Repo
 		c.checkRenames(source, selectKind(byPath[source], KindStage), renames)
 	}
 	c.checkQuotas()
+	c.checkSnapshots(snapshotOperations)
 	c.report.sortViolations()
 	return c.report
 }

@@ -114,6 +114,8 @@ type Operation struct {
 	Previous Version   `json:"previous,omitzero"`
 	Size     int       `json:"size,omitempty"`
 	Entries  []Version `json:"entries,omitempty"` // Of a log that was read.
+	// Snapshot is the name of the snapshot that the operation creates, reads or deletes.
+	Snapshot string `json:"snapshot,omitempty"`
 	// ByteLimit is the quota of the directory of Path, or zero.
 	ByteLimit int `json:"byte_limit,omitempty"`
 	// IsHeld means that the site of a reader has an instance of every version of Path.

@@ -27,6 +27,7 @@ const (
 	PromiseAppend         Promise = "appends"
 	PromiseLock           Promise = "locks"
 	PromiseQuota          Promise = "quotas"
+	PromiseSnapshot       Promise = "snapshots"
 	PromiseAvailable      Promise = "available"
 )
 

@@ -48,7 +48,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	group.Go(func() error { return c.expireDueVersions(ctx) })
 	group.Go(func() error { return repeatPass(ctx, c.applyShortenedRetention) })
 	group.Go(func() error { return repeatPass(ctx, c.expireSaveOutcomes) })
-	group.Go(func() error { return repeatPass(ctx, c.reviewPreserved) })
+	group.Go(func() error { return repeatPass(ctx, c.newPreservedReviewer()) })
 	group.Go(func() error { return repeatPass(ctx, c.newSnapshotAborter()) })
 	group.Go(func() error { return repeatPass(ctx, (&snapshotScheduler{Collector: c}).runPass) })
 	group.Go(func() error { return repeatPass(ctx, c.backfillUsage) })

@@ -10,11 +10,33 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// pendingSnapshotTimeout is how long a snapshot may be pending before its creator is assumed to have failed.
-const pendingSnapshotTimeout = time.Minute
+const (
+	// pendingSnapshotTimeout is how long a snapshot may be pending before its creator is assumed to have failed.
+	pendingSnapshotTimeout = time.Minute
+	// idleReviewInterval applies while no snapshot changes. An inode may still get this site as its owner.
+	idleReviewInterval = 30 * time.Second
+)
+
+// newPreservedReviewer returns a pass that calls reviewPreserved if that may find work. A review skips every
+// snapshot and all that other sites have yet to review, which is too much for each pass.
+func (c *Collector) newPreservedReviewer() func(context.Context) error {
+	var idleCounts namespace.SnapshotCounts
+	var idleTime time.Time
+	return func(ctx context.Context) error {
+		counts, err := namespace.ReadView(c.options.View, (*namespace.View).CountSnapshots)
+		if err != nil || counts == idleCounts && time.Since(idleTime) < idleReviewInterval {
+			return err
+		}
+		hasSubmitted, err := c.reviewPreserved(ctx)
+		if idleTime = (time.Time{}); !hasSubmitted {
+			idleCounts, idleTime = counts, time.Now()
+		}
+		return err
+	}
+}
 
 // reviewPreserved releases what was preserved for snapshots that are deleted, or that turned out not to show it.
-func (c *Collector) reviewPreserved(ctx context.Context) error {
+func (c *Collector) reviewPreserved(ctx context.Context) (hasSubmitted bool, err error) {
 	for cursor := []byte(nil); ; {
 		var ids []*pb.PreservedId
 		err := c.options.View(func(view *namespace.View) (err error) {
@@ -22,13 +44,14 @@ func (c *Collector) reviewPreserved(ctx context.Context) error {
 			return err
 		})
 		if err == nil && len(ids) > 0 {
+			hasSubmitted = true
 			_, err = c.options.Submit(ctx, &pb.Mutation{Operation: &pb.Mutation_ReviewPreserved{ReviewPreserved: &pb.ReviewPreserved{Ids: ids}}})
 		}
 		if err != nil || cursor == nil {
-			return err
+			return hasSubmitted, err
 		}
 		if err := core.Sleep(ctx, expiryPageInterval); err != nil {
-			return err
+			return hasSubmitted, err
 		}
 	}
 }

@@ -36,6 +36,13 @@ func coversSnapshot(epoch core.Vector, id uint64) bool {
 	return epoch.Get(site) >= number
 }
 
+func sumEpoch(epoch core.Vector) (sum uint64) {
+	for _, count := range epoch {
+		sum += count
+	}
+	return sum
+}
+
 func makeSnapshotNameKey(directory uint64, name []byte) []byte {
 	return append(tableSnapshotName.makeKey(directory), name...)
 }
@@ -62,6 +69,15 @@ func (v *View) loadSnapshot(id uint64) *pb.Snapshot {
 
 func (v *View) isSnapshotPending(id uint64) bool {
 	return slices.Contains(v.loadSettings().PendingSnapshots, id)
+}
+
+// SnapshotCounts has another value after each creation, completion or deletion of a snapshot.
+type SnapshotCounts struct{ Begun, Existing, Pending uint64 }
+
+// CountSnapshots counts the snapshots of all directories.
+func (v *View) CountSnapshots() (SnapshotCounts, error) {
+	settings := v.loadSettings()
+	return finishRead(v, SnapshotCounts{sumEpoch(settings.SnapshotEpoch), settings.SnapshotCount, uint64(len(settings.PendingSnapshots))}, nil)
 }
 
 // GetSnapshotByName returns a snapshot, which may be pending, or KindNotFound.

@@ -108,10 +108,7 @@ func (p *planner) planPreservation() {
 	if settings.SnapshotCount == 0 { // An older epoch then differs from the true one only by deleted snapshots.
 		return
 	}
-	epoch, sequence := core.Vector(settings.SnapshotEpoch), uint64(0)
-	for _, count := range epoch {
-		sequence += count
-	}
+	epoch, sequence := core.Vector(settings.SnapshotEpoch), sumEpoch(settings.SnapshotEpoch)
 	effects := []*pb.Effect{wrapSnapshotEffect(&pb.SnapshotEffect{Change: &pb.SnapshotEffect_SetEpoch{SetEpoch: &pb.SnapshotEpoch{Counts: epoch}}})}
 	preserveIfShown := func(id *pb.PreservedId, shown *inode, within epochRange) {
 		if holder, isNeeded := p.chooseHolder(shown, within); isNeeded {

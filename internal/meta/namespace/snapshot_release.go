@@ -26,18 +26,15 @@ func (v *View) ListReviewable(owner core.SiteID, cursor []byte, limit int) (ids 
 			continue
 		}
 		next = getNextKey(key)
-		if v.getObject(v.loadInode(id.Inode)).Owner == owner && !slices.ContainsFunc(v.loadSettings().PendingSnapshots, v.isAwaitedBy(id, holder)) {
+		if v.getObject(v.loadInode(id.Inode)).Owner == owner && (holder != 0 || !v.awaitsPendingSnapshot(id)) {
 			ids = append(ids, id)
 		}
 	}
 	return ids, next, v.err
 }
 
-// isAwaitedBy returns a test for the pending snapshots until whose end a review of id would change nothing.
-func (v *View) isAwaitedBy(id *pb.PreservedId, holder uint64) func(snapshot uint64) bool {
-	return func(snapshot uint64) bool {
-		return holder == 0 && getEpochRange(v.loadPreserved(id)).contains(snapshot)
-	}
+func (v *View) awaitsPendingSnapshot(id *pb.PreservedId) bool {
+	return slices.ContainsFunc(v.loadSettings().PendingSnapshots, getEpochRange(v.loadPreserved(id)).contains)
 }
 
 // findShownInode returns the inode that a snapshot must have in its tree to show id, or nil.

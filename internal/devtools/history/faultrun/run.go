@@ -33,12 +33,13 @@ const (
 // Options describes a run.
 type Options struct {
 	// Cluster needs a Binary, a Topology and an empty Directory, which will hold the logs and histories.
-	Cluster    devcluster.Options
-	Seed       uint64
-	FaultCount int
-	Kinds      []string // A subset of ListKinds. Empty means all.
-	Load       float64  // See workload.Options.
-	HasQuota   bool     // Gives each client's limited directory its quota.
+	Cluster      devcluster.Options
+	Seed         uint64
+	FaultCount   int
+	Kinds        []string // A subset of ListKinds. Empty means all.
+	Load         float64  // See workload.Options.
+	HasQuota     bool     // Gives each client's limited directory its quota.
+	HasSnapshots bool     // See workload.Options.
 	// ReportProgress is called concurrently with the number of faults that have ended.
 	ReportProgress func(completed, total int64, detail string)
 }

@@ -50,6 +50,7 @@ type Options struct {
 	Load               float64   // Scales the rate of every activity.
 	BurstRate          int       // Further new frames a minute.
 	HasQuota           bool      // Also saves into the limited directories.
+	HasSnapshots       bool      // Also creates, reads and deletes snapshots.
 	OutputDirectory    string
 }
 
@@ -138,6 +139,9 @@ func (c *client) listActivities(ctx context.Context) []activity {
 	}
 	if c.options.HasQuota {
 		activities = append(activities, activity{30 * time.Millisecond, c.saveLimitedFile})
+	}
+	if c.options.HasSnapshots {
+		activities = append(activities, activity{300 * time.Millisecond, c.newSnapshotTaker()}, activity{100 * time.Millisecond, c.readSnapshot})
 	}
 	return activities
 }
