@@ -33,11 +33,16 @@ func (c *Client) ReadDirectly(ctx context.Context, request *pb.ReadChunkRequest)
 	if !layout.IsCoded() || c.clusterVersion.Load() < core.ClusterVersion5 {
 		return core.Blocks{}, false
 	}
-	if time.Since(c.lagReportTime.GetTime()) >= maxLagReportAge {
-		go c.refreshLagReport(context.WithoutCancel(ctx))
-	}
+	c.startLagReportRefresh()
 	blocks, err := c.stripeReader.ReadRange(ctx, stripereader.Range{
 		Chunk: chunk, Offset: int(request.GetOffset()), Length: int(request.GetLength()), Allowed: core.LocationSet(request.GetAllowedLocations()), Class: request.GetTrafficClass(),
 	}, stripereader.SelectSources(c.directory, c.directory.IsInactive, chunk.GetId(), layout), c.readStreams.StartRead)
 	return blocks, err == nil
+}
+
+// startLagReportRefresh does not wait: a read without a report loses less time than a save.
+func (c *Client) startLagReportRefresh() {
+	if time.Since(c.lagReportTime.GetTime()) >= maxLagReportAge && c.clusterVersion.Load() >= core.ClusterVersion5 {
+		go c.refreshLagReport(context.Background())
+	}
 }

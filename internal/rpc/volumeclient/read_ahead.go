@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -13,6 +14,6 @@ func (c *Client) PrefetchRange(ctx context.Context, chunk *pb.Chunk, allowed cor
 	end := min((offset+length+core.BlockSize-1)/core.BlockSize*core.BlockSize, int(chunk.GetLength()))
 	request := NewReadRequest(chunk, allowed, start, end-start)
 	request.Prefetch = true
-	_, err := c.readInOrder(ctx, c.newPrimaryOrder(chunk.GetId()), request, &readProgress{})
+	_, err := c.readInOrder(ctx, func() []*peers.Peer { return c.rankForReading(request) }, request, &readProgress{})
 	return err
 }

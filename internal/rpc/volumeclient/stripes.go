@@ -31,9 +31,15 @@ func (c *Client) GetExpectedLayout(chunk *pb.Chunk) stripe.Layout {
 }
 
 // rankForReading is the order of the chunk's primary, after the volume that should have the first block of request.
+// A client also avoids a lagging primary.
 func (c *Client) rankForReading(request *pb.ReadChunkRequest) []*peers.Peer {
 	chunk := request.GetChunk()
 	volumes, layout := c.directory.RankByHealth(c.site, chunk.GetId()), c.GetExpectedLayout(chunk)
+	if !layout.IsCoded() && request.GetScope() == pb.VolumeScope_VOLUME_SCOPE_GLOBAL {
+		// The next volume has the second whole copy, or else fetches through the primary, far ahead of the reader.
+		c.startLagReportRefresh()
+		return peers.AvoidLagging(volumes)
+	}
 	if !layout.IsCoded() || request.GetOffset() >= chunk.GetLength() {
 		return volumes
 	}
