@@ -45,6 +45,9 @@ func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, 
 	if !listed.Contains(s.location) && s.mayBeCoded(f.chunk) && len(s.disk.listCopies(f.chunk)) > 0 {
 		listed = listed.With(s.location) // Pre-sync has stored a stripe since the reader opened the file.
 	}
+	if blocks, ok := s.readAroundSilentHolders(ctx, f); ok {
+		return blocks, nil
+	}
 	blocks, err := s.readFromLocationSet(ctx, f, listed)
 	if err == nil || ctx.Err() != nil {
 		return blocks, err
@@ -54,6 +57,25 @@ func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, 
 		return blocks, nil
 	}
 	return core.Blocks{}, err
+}
+
+// readAroundSilentHolders serves a stripe of this site that has more silent holders than parity. It tries the
+// responsive volumes and then the other locations, because readFromSite would wait until those holders are down.
+func (s *server) readAroundSilentHolders(ctx context.Context, f *fetch) (core.Blocks, bool) {
+	if !f.getLocations().Contains(s.location) || !s.mayBeCoded(f.chunk) {
+		return core.Blocks{}, false
+	}
+	layout, others := s.guessLayout(f.chunk), f.getLocations()&s.network.getReachableLocations()
+	holders := s.network.NewPlacer(s.isUnavailable).SelectHolders(f.chunk.GetId(), layout)
+	silent := slices.DeleteFunc(holders, func(holder *peers.Peer) bool { return holder == nil || !holder.IsSilent() })
+	if !layout.IsCoded() || others == 0 || len(silent) <= int(layout.ParityCount) {
+		return core.Blocks{}, false
+	}
+	blocks, err := s.readFromResponsive(ctx, f.chunkRange, layout)
+	if err != nil {
+		blocks, err = s.readFromLocationSet(ctx, f, others)
+	}
+	return blocks, err == nil
 }
 
 func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations core.LocationSet) (blocks core.Blocks, err error) {

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/storage/diskcache"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
@@ -60,4 +62,19 @@ func TestFetchAsksTheHoldersOfAnotherSite(t *testing.T) {
 	flipBit(t, c.GetNode(holders[2]).DataDirectory, chunk, pieces[2].offset)
 	require.NoError(t, c.checkRead(mtl, chunk))
 	c.waitUntil("the corrupt fragment is repaired", func() bool { return slices.Contains(c.listFragments(chunk)[holders[2]], layout.GetFragment(2)) })
+}
+
+func TestStripeWithThreeSilentHoldersIsReadFromAnotherSite(t *testing.T) {
+	c, layout := startCodedCluster(t, 2, 6), stripe.ChooseLayout(6)
+	chunk := c.saveWithLayout(layout, 1, mtl)[0]
+	holders := c.listExpectedHolders(chunk, layout)
+	for _, name := range holders[1:4] {
+		c.cutLink(name, emulator.Others)
+	}
+	s, piece := c.servers[holders[0]], newChunkRange(chunk.Chunk, core.AllLocations, classDemand)
+	c.waitUntil("the holders are silent, and mtl has served the chunk", func() bool {
+		blocks, ok := s.readAroundSilentHolders(t.Context(), &fetch{chunkRange: piece, transferPriority: &transferPriority{}})
+		return ok && bytes.Equal(chunk.data, blocks.Data)
+	})
+	require.NoError(t, c.checkRead(lon, chunk))
 }
