@@ -63,7 +63,11 @@ func (r *readAhead) recordRead(client *Client, entry *Entry, offset, length int6
 	if r.footprint.RecordRead(read) {
 		client.exploreAroundFile(entry)
 	}
-	if positions := r.layout.ConvertToPositions(read); positions.Start < positions.End && len(r.expectedRanges.Intersect(read)) == 0 {
+	switch positions := r.layout.ConvertToPositions(read); {
+	case positions.Start == positions.End: // A hole.
+	case r.expectedRanges != nil && r.expectedRanges.Contains(read):
+		r.tracker.RecordExpectedRead(positions)
+	default:
 		r.fetchPrediction(client, entry, r.tracker.RecordRead(positions, r.computeLimits(client, read), r.expected.IsWhole))
 		if !r.isSequential && !r.expected.IsKnown() && r.tracker.IsSequentialFromStart() {
 			r.isSequential = true

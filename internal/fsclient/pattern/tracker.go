@@ -93,6 +93,9 @@ func (t *Tracker) RecordRead(read Range, limits Limits, expectsWholeFile bool) P
 	return Prediction{}
 }
 
+// RecordExpectedRead is RecordRead for a read that was predicted otherwise. It predicts nothing.
+func (t *Tracker) RecordExpectedRead(read Range) { t.extendRun(read) }
+
 // IsSequentialFromStart reports whether the last read continued a sequential run from the start of the file.
 func (t *Tracker) IsSequentialFromStart() bool {
 	last := t.runs[len(t.runs)-1]

@@ -10,8 +10,8 @@ import (
 
 const (
 	maxCompanionCount = 16
-	// maxRecentFrameCount covers one frame of each companion, for maxReaderCount readers.
-	maxRecentFrameCount = maxReaderCount * maxCompanionCount
+	// maxRecentFrameCount covers the frames that other readers of the client take while one waits for a few round trips.
+	maxRecentFrameCount = 512
 	// The other AOVs of a frame of at most maxSiblingSize are fetched, up to maxSiblingBytes, once two have been read.
 	maxSiblingSize  = 1 << 20
 	maxSiblingBytes = 2 << 20
@@ -33,6 +33,22 @@ type Companions struct {
 	recent []recentFrame // It ends with the most recent.
 	// isPlaybackDoubted holds from a call of PredictPlayback until a reader has continued some sequence.
 	isPlaybackDoubted bool
+}
+
+// listRecentFrames returns, in order, the last count frames of all directories and the last count of directory.
+func (c *Companions) listRecentFrames(directory Directory, count int) (frames []recentFrame) {
+	directoryCount := 0
+	for index := len(c.recent) - 1; index >= 0 && directoryCount < count; index-- {
+		isInDirectory := c.recent[index].predictor.directory == directory
+		if isInDirectory {
+			directoryCount++
+		}
+		if isInDirectory || index >= len(c.recent)-count {
+			frames = append(frames, c.recent[index])
+		}
+	}
+	slices.Reverse(frames)
+	return frames
 }
 
 // listCompanions returns the whole frames among candidates that have the number and extension of target, in other sequences.
@@ -65,7 +81,7 @@ func (c *Companions) BeginFrame(predictor *Predictor, visit Visit) Expectation {
 	if expected.isPrefetched || expected.Parts != nil {
 		return expected
 	}
-	companions := listCompanions(c.recent[max(len(c.recent)-maxCompanionCount, 0):], current)
+	companions := listCompanions(c.listRecentFrames(predictor.directory, maxCompanionCount), current)
 	expected.IsWhole = expected.IsWhole || len(companions) > 0
 	siblings := slices.DeleteFunc(companions, func(other recentFrame) bool { return other.predictor.directory != predictor.directory })
 	if len(siblings) == 1 && visit.GetSize() <= maxSiblingSize {
@@ -75,9 +91,10 @@ func (c *Companions) BeginFrame(predictor *Predictor, visit Visit) Expectation {
 }
 
 func (c *Companions) predictCompanions(current recentFrame, step int) {
-	for index, previous := range slices.Backward(c.recent) {
+	recent := c.listRecentFrames(current.predictor.directory, maxReaderCount*maxCompanionCount)
+	for index, previous := range slices.Backward(recent) {
 		if previous.predictor == current.predictor && previous.frame.Number == current.frame.Number-step {
-			companions := listCompanions(c.recent[index+1:], previous)
+			companions := listCompanions(recent[index+1:], previous)
 			current.predictor.shareWindow(len(companions) + 1)
 			for _, companion := range companions {
 				companion.predictor.predictFrames(companion.Name, step, len(companions)+1, false)

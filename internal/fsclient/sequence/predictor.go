@@ -161,7 +161,8 @@ func (p *Predictor) inferExpectation() Expectation {
 			break
 		}
 	}
-	if count := len(p.visits); count >= 2 {
+	// Files that are all still open may be those of several threads, which will read them whole.
+	if count := len(p.visits); count >= 2 && partialCount > 0 {
 		return Expectation{Parts: pattern.FindCommonParts(p.visits[count-2].Footprint, p.visits[count-1].Footprint)}
 	}
 	return Expectation{}
@@ -172,6 +173,9 @@ func (p *Predictor) inferExpectation() Expectation {
 func (p *Predictor) confirmPrediction(current *prediction, index int, visit Visit, expected Expectation) Expectation {
 	file := current.files[index]
 	file.isBegun = true
+	if current.isUnconfirmed && !expected.IsKnown() {
+		return expected // Another thread may still be reading the first frame.
+	}
 	isOutdated := file.isLookedUp && file.versionID != visit.VersionID
 	hasOtherParts := (current.parts == nil) != expected.IsWhole || !current.parts.ResemblesParts(expected.Parts, visit.GetSize())
 	if isOutdated || hasOtherParts {

@@ -185,3 +185,32 @@ func TestWrongGuessOfAPlaybackIsNotRepeated(t *testing.T) {
 		require.Equal(t, "b72 b73", beginShot("b71"))
 	})
 }
+
+func TestThreadsThatBeginFramesTogetherAreNoReaderOfParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader := newTestReader(t, 2)
+		var visit Visit
+		for _, name := range []string{"f4", "f3", "f2", "f1"} {
+			visit = Visit{Name: name, VersionID: 1, Footprint: pattern.NewFootprint(testFileSize)}
+			require.False(t, reader.getPredictor(name).BeginFile(visit).IsKnown())
+			visit.RecordRead(pattern.Range{End: testHeaderSize})
+		}
+		visit.RecordRead(pattern.Range{Start: testHeaderSize, End: testFileSize})
+		require.Equal(t, "f6 f7", reader.readFiles("f5"))
+	})
+}
+
+func TestFastReaderOfAnotherShotDoesNotSeparateCompanions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow, fast := newTestReader(t, 2), newTestReader(t, 2)
+		slow.names, fast.companions = []string{"beauty.1.exr", "depth.1.exr", "normal.1.exr"}, slow.companions
+		for _, name := range append(slow.names, "beauty.2.exr") {
+			slow.readFile(name)
+			for number := range 100 {
+				fast.readFile(fmt.Sprint("other.", 1000+number))
+			}
+		}
+		expected := "normal.1.exr beauty.3.exr beauty.4.exr depth.2.exr depth.3.exr normal.2.exr normal.3.exr"
+		require.ElementsMatch(t, strings.Fields(expected), strings.Fields(slow.readFiles("")))
+	})
+}
