@@ -104,3 +104,4 @@ One machine cannot answer these, because its 32 cores save at most 1.5 GB/s and 
 1. On 38 machines, two sites: do the tools work across machines, and what does one volume machine carry on the new path?
 2. On the 251 machines of the first run: what share of the limit does the new path reach, and which step of a save takes the time?
 3. On 42 machines, with two cores for each volume of the receiving site: what does the direct route gain by itself?
+4. On the 251 machines again: what do the direct route and the direct reads gain at full size, and does the rate last?
