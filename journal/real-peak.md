@@ -105,3 +105,4 @@ One machine cannot answer these, because its 32 cores save at most 1.5 GB/s and 
 2. On the 251 machines of the first run: what share of the limit does the new path reach, and which step of a save takes the time?
 3. On 42 machines, with two cores for each volume of the receiving site: what does the direct route gain by itself?
 4. On the 251 machines again: what do the direct route and the direct reads gain at full size, and does the rate last?
+5. On 251 machines (`ruled-shots.yaml`): how long does a real shot under `place_on` take to every site, also when a holder dies?
