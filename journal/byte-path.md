@@ -15,7 +15,7 @@ Bytes per saved byte, with 8+2 at both sites. They are counted, and the first tw
 | All fragments cross, from holder to holder | 2.5 | 1.25 | Nobody has the chunk | All pairs |
 | The mount sends the whole chunk to the other site itself | 3.38 | 1 | The remote volume | Each of 20,400 mounts to other sites |
 
-The third was not built. It needs equal layouts, spare WAN capacity and a linear checksum. It would halve the load of the receiving sites, so it is the next step if those limit a full-size run.
+The third needs equal layouts, spare WAN capacity and a linear checksum. It was built later, when the receiving sites limited a full-size run: see [direct-route.md](direct-route.md).
 
 **Two targets exclude each other.** Below 4.25 bytes, fragments must cross the WAN without being gathered first, so one end of a link talks to every volume of the other.
 Then its sockets depend on the other site's size, unless both sites are divided into aligned cells. The bytes were chosen, because the network limited the
@@ -69,7 +69,7 @@ The host withheld 311, 237 and 0.4 CPU seconds during this path's three rounds, 
 - **One attempt, then the old path.** The coordinator never changes route. After any failure the mount sends the whole chunk, whose path has the retries, the bucket, offline
   mode and the errors. A fault therefore costs one wasted transfer of the chunks in flight.
 - **The retry keeps the chunk's ID.** A new ID was tried first, so that unchecked parity could never join a stripe. But a discard cannot reach a site that is cut off, and a
-  later residency rule would not find that copy. With the same ID the chunk lists it as abandoned, as before. The mount encodes a second time instead, and compares.
+  later residency rule would not find that copy. With the same ID the chunk lists it as abandoned, as before. The mount encoded a second time instead, until [fingerprints](direct-route.md#checking-parity-without-the-chunk) replaced that.
 - **One grant per chunk.** The mount spaces its fragments over the granted time, so a 4 MiB grant is no burst, and nothing waits for a link in a volume's memory.
 - **The window is not memory.** It admits twice the links' bandwidth-delay product, and a save leaves it after 2 s, so that a paused mount blocks nobody.
 - **No gate against incast on fragment streams.** It cost a round trip per fragment. Whether real switches need it is untested.

@@ -101,8 +101,37 @@ With 32 writers, half as much again crossed the WAN as was saved. Rewriting the 
 
 One machine cannot answer these, because its 32 cores save at most 1.5 GB/s and the peak is 8.7.
 
-1. On 38 machines, two sites: do the tools work across machines, and what does one volume machine carry on the new path?
-2. On the 251 machines of the first run: what share of the limit does the new path reach, and which step of a save takes the time?
-3. On 42 machines, with two cores for each volume of the receiving site: what does the direct route gain by itself?
-4. On the 251 machines again: what do the direct route and the direct reads gain at full size, and does the rate last?
+1. On 36 machines, two sites: do the tools work across machines, and what does one volume machine carry on the new path?
+   They work. Volumes were half idle at the peak's 56 MB/s each, and writers on starved hosts were last. Plain TCP gave twice as much per machine as among 251, so this size hides the limit.
+2. On the 251 machines of the first run: what share of the limit does the new path reach, and which step of a save takes the time? See the first column below.
+3. On 42 machines, with two cores for each volume of the receiving site: what does the direct route gain by itself? See [direct-route.md](direct-route.md).
+4. On the 251 machines again: what do the direct route and the direct reads gain at full size, and does the rate last? See the other columns.
 5. On 251 machines (`ruled-shots.yaml`): how long does a real shot under `place_on` take to every site, also when a holder dies?
+
+## The runs on the new path
+
+`real-peak.yaml`, at 40,000 frames a minute, now with OpenEXR's calls. Each column is one run, and the first was on other hosts than the rest. The machines' traffic passes through a tunnel that
+uses their own cores, and their processors differ by up to a factor of two. No save failed and no read was wrong; a sample of the shots was verified afterwards.
+
+| Build; length of the load | Assemblers (b38ee67); 20 s | With the direct route and [direct reads](read-path.md) (7fc2c19); 20 s | The same; 40 s |
+| --- | --- | --- | --- |
+| Frames/min, until the last close | 27,086 | 32,609 | 31,735 |
+| Plain TCP, GB/s; the limit, frames/min; its share | 40.0; 66,959; 40% | 38.0; 63,585; 51% | 38.0; 63,671; 50% |
+| Least possible time; the run's, over that | 20.2 s; 1.47 | 20.2 s; 1.22 | 40.2 s; 1.26 |
+| Half of the writers, 90% and the last had finished at | 24.1, 24.9 and 29.5 s | 20.9, 21.6 and 24.5 s | 40.8, 41.5 and 50.4 s |
+| Close: p50; p99 | 1.6; 7.4 s | 0.49; 1.16 s | 0.53; 1.26 s |
+| Publish: p50; p99 | 0.40; 1.12 s | 0.41; 1.13 s | 0.40; 0.81 s |
+| Reading a cold shot of 620 MB: p50; worst | 6.8; 17.2 s | 4.9; 10.2 s | 4.4; 10.4 s |
+| The mean chunk at `lon`: waiting for its plan; storing both copies | 399; 552 ms | 45; 280 ms | 52; 312 ms |
+| CPU of `lon`'s volumes: shotfs; tunnel and interrupts; stolen; idle | 22; 32; 11; 33% | 21; 33; 8; 37% | 22; 34; 7; 35% |
+| The same for `mtl`'s, the busiest | 26; 37; 10; 25% | 22; 35; 6; 35% | 28; 37; 5; 28% |
+| Each of those received; had its disk busy | 244 MB/s; 19% | 218 MB/s; 20% | 225 MB/s; 23% |
+| CPU of `lon`'s writers: mount; the load; stolen; idle | 26; 14; 10; 40% | 23; 16; 7; 44% | 23; 16; 6; 45% |
+| Bytes into volume machines per saved byte, with reads | 4.43 | 3.13 | 3.21 |
+| CPU s/GB of volumes; of mounts | 24.6; 11.4 | 16.6; 9.0 | 20.1; 8.5 |
+
+**In the first column machines were busy:** the receiving sites' volumes were at the rate of plain TCP. Rebalancing also moved 19 GB from spares in the middle of the peak. The second column gives each less to do.
+
+**In the others the cluster keeps up, and the rest is the tail.** 90% of the writers finished within 1.6 s of their last frame's start. The last were machines whose hosts withheld 36 to 50% of their CPU,
+and their time went to `write` calls. Each stands for 250 render machines, and writes 140 MB/s in 570 calls per frame. Nothing can move a program's writes to another machine, so only a cheaper call helps.
+In a profile of three such mounts, the kernel's side of FUSE took 22%, TLS and sockets 16%, spilling a backlog to disk 17%, and allocation 8%.
