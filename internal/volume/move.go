@@ -21,9 +21,10 @@ const maxMovesPerReceiver = 32
 
 // moveBatch is what the moves of one batch of copies share.
 type moveBatch struct {
-	held      holdings
-	limiter   *rate.Limiter
-	slotCount int64
+	held          holdings
+	limiter       *rate.Limiter
+	repairLimiter *rate.Limiter // See waitForRepairTurn.
+	slotCount     int64
 	// writesWholeStripes rebuilds even the fragments that other volumes have. Until those get to the
 	// chunk, which under limiter can take days, this volume's copy would otherwise have to stay.
 	writesWholeStripes bool
@@ -31,7 +32,10 @@ type moveBatch struct {
 }
 
 func (s *server) newMoveBatch(held holdings) *moveBatch {
-	return &moveBatch{held: held, limiter: rate.NewLimiter(rate.Inf, 0), slotCount: int64(max(maxMovesPerReceiver/s.network.countVolumes(s.node.Site), 1))}
+	return &moveBatch{
+		held: held, limiter: rate.NewLimiter(rate.Inf, 0), repairLimiter: rate.NewLimiter(minRepairRate, core.MaxChunkSize),
+		slotCount: int64(max(maxMovesPerReceiver/s.network.countVolumes(s.node.Site), 1)),
+	}
 }
 
 func (b *moveBatch) getSlots(peer *peers.Peer) *semaphore.Weighted {

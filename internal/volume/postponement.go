@@ -1,4 +1,5 @@
-// A fragment on a spare leaves its stripe complete, so its move to the holder can wait until neither competes with saves.
+// Maintenance yields to saves. A fragment on a spare leaves its stripe complete, so its move to the holder
+// can wait. A repair only slows down, and not for a chunk that the next loss would destroy.
 
 package volume
 
@@ -18,6 +19,8 @@ const (
 	maxMoveDelay = 6 * time.Hour
 	// maxPassDelay bounds the postponement of a periodic pass. One that a change of the site starts is never postponed.
 	maxPassDelay = 30 * time.Minute
+	// minRepairRate is in bytes of whole chunks per second. All volumes repair equal shares, so it is also about what each disk reads.
+	minRepairRate = 64 << 20
 )
 
 // runLoadSamples supplies isBusy.
@@ -33,6 +36,14 @@ func (s *server) runLoadSamples(ctx context.Context) {
 }
 
 func (s *server) isBusy() bool { return time.Since(s.busyTime.GetTime()) < busyDuration }
+
+// waitForRepairTurn limits the repairs of a busy volume to minRepairRate while its disk is too slow for saves.
+func (s *server) waitForRepairTurn(ctx context.Context, p plan, batch *moveBatch) error {
+	if !s.isBusy() || !s.disk.backoff.isActive() || len(p.listHeld(batch.held)) <= p.layout.GetRequiredCount() && !s.isSurplus(p) {
+		return nil
+	}
+	return batch.repairLimiter.WaitN(ctx, int(p.Length))
+}
 
 // omitPostponed removes from surplus the recent fragments whose holder is lagging, or all recent ones while this volume is busy. The first holder
 // of such a stripe rebuilds any fragment that is lost. While a volume is lost or draining nothing waits, because its replacement may share a spare's machine.

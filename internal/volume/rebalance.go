@@ -246,7 +246,7 @@ func (s *server) executePlans(ctx context.Context, plans []plan, batch *moveBatc
 	moves.SetLimit(maxConcurrentMoves)
 	for _, info := range infos {
 		moves.Go(func() error {
-			if err := batch.limiter.WaitN(ctx, int(info.Length)); err != nil {
+			if err := cmp.Or(batch.limiter.WaitN(ctx, int(info.Length)), s.waitForRepairTurn(ctx, planByInfo[info], batch)); err != nil {
 				return err
 			}
 			return s.rebalanceCopy(ctx, planByInfo[info], batch)
