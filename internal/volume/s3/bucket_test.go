@@ -22,7 +22,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/transport/transporttest"
 )
 
-func openTestBucket(t *testing.T, handler http.HandlerFunc) *Bucket {
+func openTestBucket(t testing.TB, handler http.HandlerFunc) *Bucket {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	credentialsFile := filepath.Join(t.TempDir(), "credentials.yaml")
