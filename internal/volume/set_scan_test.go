@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -155,6 +157,18 @@ func TestOlderDiskGetsWhatItLacksAndLosesWhatWasDeleted(t *testing.T) {
 	require.EqualValues(t, 3, c.servers[name].disk.listCopies(restamped.Chunk)[0].Stamp.Generation)
 }
 
+func TestHolderWithoutAnIndexByGroupIsAskedAboutEachCopy(t *testing.T) {
+	c := startVersion4Cluster(t, 2)
+	s := c.servers["lon-volume-1"]
+	other := peerSet{peer: s.network.Find(s.node.Site, "lon-volume-2")}
+	r := setRange{SetDigest: store.SetDigest{Digest: store.Digest{Count: 100}}, others: []peerSet{other}, earlierCount: 1}
+	answers := queryAllDigests(t.Context(), []setRange{r}, nil)
+	require.False(t, answers.hasFailed(other))
+	isUnbalanced, mayBeNarrowed := r.compareWithHolders(answers)
+	require.True(t, isUnbalanced)
+	require.False(t, mayBeNarrowed)
+}
+
 func TestLeastProtectedStripesAreVisitedFirst(t *testing.T) {
 	const first = "lon-volume-1"
 	c, layout := startIndexedCluster(t, 6, 6), stripe.ChooseLayout(6)
@@ -200,6 +214,20 @@ func TestFragmentOnASpareWaitsWhileTheVolumeIsBusy(t *testing.T) {
 	require.True(t, survivesLosses(c.listFragments(recent), 2))
 	require.NotContains(t, c.listFragments(recent), holders[1])
 	c.waitForLayout(layout, recent, old)
+}
+
+func TestRepairYieldsToSlowSavesUnlessTheNextLossWouldDestroyTheChunk(t *testing.T) {
+	c, layout := startIndexedCluster(t, 6, 6), stripe.ChooseLayout(6)
+	for lossCount, isLimited := range map[int]bool{1: true, 2: false} {
+		chunk, holders := c.putChunk(layout, 0, 1)
+		c.deleteCopies(chunk, holders[1:][:lossCount]...)
+		s := c.servers[holders[0]]
+		plans, held := s.planRebalancing(t.Context(), s.disk.listCopies(chunk.Chunk))
+		batch := &moveBatch{held: held, repairLimiter: rate.NewLimiter(1, 0)} // It fails every wait.
+		s.busyTime.Record()
+		s.disk.backoff.reduceRate(time.Minute)
+		require.Equal(t, isLimited, s.waitForRepairTurn(t.Context(), plans[0], batch) != nil)
+	}
 }
 
 func TestSweepsResumeAndCheckANeededCopyOnce(t *testing.T) {
@@ -251,5 +279,32 @@ func TestRelayConfirmsNoObjectThatTheBucketHasNotChecksummed(t *testing.T) {
 		chunk := c.saveChunk(length, core.LocationBucket)
 		flipBit(t, c.bucketDirectory, chunk, 100)
 		require.Error(t, c.servers["lon-volume-1"].checkObject(t.Context(), chunk.Chunk, &pb.ConfirmChunksRequest{ChecksumInBucket: true}, &core.Progress{}), length)
+	}
+}
+
+func TestBucketSweepResumesAfterAnError(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true})
+	s := c.servers["lon-volume-1"]
+	for range 5 {
+		c.saveChunk(100, core.LocationBucket)
+	}
+	var keys []s3.ObjectKey
+	for key, err := range s.network.bucket.ListChunks(t.Context(), 0, s3.ShardCount) {
+		require.NoError(t, err)
+		keys = append(keys, key)
+	}
+	s.sweeps.bucket = bucketSweepCursor{endShard: s3.ShardCount, after: &keys[1]}
+	for _, step := range []struct {
+		err        error
+		firstIndex int
+	}{{errors.New("injected error"), 2}, {nil, 2}, {nil, 0}} {
+		var checked []core.ChunkID
+		c.meta.setChunkStatusFunction(func(_ core.Location, stamp *pb.ChunkStamp) (pb.ChunkStatus, error) {
+			checked = append(checked, core.ChunkID(stamp.GetId()))
+			return pb.ChunkStatus_CHUNK_STATUS_NEEDED, step.err
+		})
+		require.ErrorIs(t, s.sweepBucket(t.Context()), step.err)
+		require.Equal(t, keys[step.firstIndex].ID, checked[0])
 	}
 }

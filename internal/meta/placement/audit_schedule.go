@@ -115,16 +115,19 @@ func (r *reconciler) probeVolumes(ctx context.Context) []volumeclient.NodeStatus
 	return r.volumes.GetStatus(ctx)
 }
 
+// isRefillPending is volumeclient.IsRefillPending, and stays true after a restart until a poll has recorded the end of the refill.
+// An operator restarts the next machine once nothing is pending, which would otherwise start an audit.
+func (r *reconciler) isRefillPending(volumes []volumeclient.NodeStatus) (bool, error) {
+	identity, err := r.readStorageIdentity(volumes)
+	var restartedMachine string
+	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { _, restartedMachine = identity.compareWith(checkpoint) })
+	return volumeclient.IsRefillPending(volumes) || restartedMachine != "" && identity.isRedundant(), err
+}
+
 // isAuditPending reports whether the site may lack a listed copy in the tree at treePath.
 func (r *reconciler) isAuditPending(ctx context.Context, volumes []volumeclient.NodeStatus, treePath string) (bool, error) {
 	identity, err := r.readStorageIdentity(volumes)
-	var needsAudit bool
-	var restartedMachine string
-	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
-		needsAudit, restartedMachine = identity.compareWith(checkpoint)
-	})
-	// An operator restarts the next machine once nothing is pending. That needs no audit only if the next poll has recorded the end of this refill.
-	if needsAudit || restartedMachine != "" && identity.isRedundant() || err != nil {
+	if needsAudit, _ := r.compareWithAudited(identity); needsAudit || err != nil {
 		return true, err
 	}
 	// A pass misses a task that starts and fails while it reads. The second finds the retry of that task.

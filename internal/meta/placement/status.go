@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -99,8 +98,9 @@ func (r *reconciler) querySite(ctx context.Context, site core.Location, auditPat
 		status, err := r.getSiteStatus()
 		if err == nil && auditPath != "" {
 			volumes := r.probeVolumes(ctx)
-			status.RefillPending = volumeclient.IsRefillPending(volumes)
-			status.AuditPending, err = r.isAuditPending(ctx, volumes, auditPath)
+			if status.RefillPending, err = r.isRefillPending(volumes); err == nil {
+				status.AuditPending, err = r.isAuditPending(ctx, volumes, auditPath)
+			}
 		}
 		return status, err
 	}

@@ -180,7 +180,7 @@ func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlac
 		s.addProblemf("the placement service of site %s does not answer", site.Name)
 	}
 	s.addPlacementProblems(site.Name, placement)
-	if summary.State == StateReady && probes.isRefillPending(site) {
+	if summary.State == StateReady && (probes.isRefillPending(site) || placement.GetRefillPending()) {
 		s.addProblemf("the volumes of site %s have not finished restoring their copies", site.Name)
 	}
 	for _, failures := range leader.Meta.GetFailedSaves() {
