@@ -23,7 +23,8 @@ const maxMovesPerReceiver = 32
 type moveBatch struct {
 	held          holdings
 	limiter       *rate.Limiter
-	repairLimiter *rate.Limiter // See waitForRepairTurn.
+	repairLimiter *rate.Limiter // See acquireRepairTurn, also for the next.
+	repairBytes   *semaphore.Weighted
 	slotCount     int64
 	// writesWholeStripes rebuilds even the fragments that other volumes have. Until those get to the
 	// chunk, which under limiter can take days, this volume's copy would otherwise have to stay.
@@ -34,7 +35,7 @@ type moveBatch struct {
 func (s *server) newMoveBatch(held holdings) *moveBatch {
 	return &moveBatch{
 		held: held, limiter: rate.NewLimiter(rate.Inf, 0), repairLimiter: rate.NewLimiter(minRepairRate, core.MaxChunkSize),
-		slotCount: int64(max(maxMovesPerReceiver/s.network.countVolumes(s.node.Site), 1)),
+		repairBytes: semaphore.NewWeighted(core.MaxChunkSize), slotCount: int64(max(maxMovesPerReceiver/s.network.countVolumes(s.node.Site), 1)),
 	}
 }
 

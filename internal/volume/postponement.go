@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// A volume is busy for busyDuration after a second in which it has stored busyWriteRate bytes.
-	busyWriteRate = 32 << 20
-	busyDuration  = 5 * time.Second
+	// A volume has saves, or is busy, for loadLifetime after a second in which it has stored these bytes of new chunks.
+	activeSaveRate = 1 << 20
+	busySaveRate   = 32 << 20
+	loadLifetime   = 5 * time.Second
 	// maxMoveDelay is the age from which a chunk moves regardless, so an added volume gets its share of a site that is always busy.
 	maxMoveDelay = 6 * time.Hour
 	// maxPassDelay bounds the postponement of a periodic pass. One that a change of the site starts is never postponed.
@@ -23,26 +24,41 @@ const (
 	minRepairRate = 64 << 20
 )
 
-// runLoadSamples supplies isBusy.
+// runLoadSamples records when saves arrive at each rate.
 func (s *server) runLoadSamples(ctx context.Context) {
-	previousBytes, previousTime := s.disk.store.GetWrittenBytes(), time.Now()
+	previousBytes, previousTime := s.disk.store.GetSavedBytes(), time.Now()
 	for core.Sleep(ctx, time.Second) == nil {
-		writtenBytes := s.disk.store.GetWrittenBytes()
-		if float64(writtenBytes-previousBytes) >= busyWriteRate*time.Since(previousTime).Seconds() {
+		savedBytes := s.disk.store.GetSavedBytes()
+		saveRate := float64(savedBytes-previousBytes) / time.Since(previousTime).Seconds()
+		if saveRate >= activeSaveRate {
+			s.activeTime.Record()
+		}
+		if saveRate >= busySaveRate {
 			s.busyTime.Record()
 		}
-		previousBytes, previousTime = writtenBytes, time.Now()
+		previousBytes, previousTime = savedBytes, time.Now()
 	}
 }
 
-func (s *server) isBusy() bool { return time.Since(s.busyTime.GetTime()) < busyDuration }
+func (s *server) isBusy() bool { return time.Since(s.busyTime.GetTime()) < loadLifetime }
 
-// waitForRepairTurn limits the repairs of a busy volume to minRepairRate while its disk is too slow for saves.
-func (s *server) waitForRepairTurn(ctx context.Context, p plan, batch *moveBatch) error {
-	if !s.isBusy() || !s.disk.backoff.isActive() || len(p.listHeld(batch.held)) <= p.layout.GetRequiredCount() && !s.isSurplus(p) {
-		return nil
+// acquireRepairTurn limits the moves of a volume with saves to the bytes of one chunk at a time, and to minRepairRate while its disk
+// is too slow for saves. A rebuild reads from eight disks, and every volume rebuilds, so that still queues several reads on each disk.
+func (s *server) acquireRepairTurn(ctx context.Context, p plan, batch *moveBatch) (release func(), err error) {
+	isUnprotected := len(p.listHeld(batch.held)) <= p.layout.GetRequiredCount() && !s.isSurplus(p)
+	if isUnprotected || time.Since(s.activeTime.GetTime()) >= loadLifetime {
+		return func() {}, nil
 	}
-	return batch.repairLimiter.WaitN(ctx, int(p.Length))
+	byteCount := int(p.Length)
+	if s.isSurplus(p) && !p.isConversion() {
+		byteCount = p.GetDataLength()
+	}
+	if s.disk.backoff.isActive() {
+		if err := batch.repairLimiter.WaitN(ctx, byteCount); err != nil {
+			return nil, err
+		}
+	}
+	return func() { batch.repairBytes.Release(int64(byteCount)) }, batch.repairBytes.Acquire(ctx, int64(byteCount))
 }
 
 // omitPostponed removes from surplus the recent fragments whose holder is lagging, or all recent ones while this volume is busy. The first holder

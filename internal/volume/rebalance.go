@@ -246,9 +246,14 @@ func (s *server) executePlans(ctx context.Context, plans []plan, batch *moveBatc
 	moves.SetLimit(maxConcurrentMoves)
 	for _, info := range infos {
 		moves.Go(func() error {
-			if err := cmp.Or(batch.limiter.WaitN(ctx, int(info.Length)), s.waitForRepairTurn(ctx, planByInfo[info], batch)); err != nil {
+			if err := batch.limiter.WaitN(ctx, int(info.Length)); err != nil {
 				return err
 			}
+			release, err := s.acquireRepairTurn(ctx, planByInfo[info], batch)
+			if err != nil {
+				return err
+			}
+			defer release()
 			return s.rebalanceCopy(ctx, planByInfo[info], batch)
 		})
 	}

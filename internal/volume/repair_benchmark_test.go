@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"slices"
 	"sync"
@@ -69,6 +70,7 @@ func BenchmarkRepair(b *testing.B) {
 	var affected []testChunk
 	for range *repairStripeCount {
 		chunk := testChunk{core.NewChunk(0, content.data), content.data}
+		binary.BigEndian.PutUint32(chunk.Id, binary.BigEndian.Uint32(chunk.Id)-1<<20) // It is 19 hours old.
 		holders := c.listExpectedHolders(chunk, layout)
 		if others := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return name == lost }); len(others) < len(holders) {
 			affected, affectedByReader[c.servers[others[0]]] = append(affected, chunk), append(affectedByReader[c.servers[others[0]]], chunk.Chunk)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -216,17 +215,19 @@ func TestFragmentOnASpareWaitsWhileTheVolumeIsBusy(t *testing.T) {
 	c.waitForLayout(layout, recent, old)
 }
 
-func TestRepairYieldsToSlowSavesUnlessTheNextLossWouldDestroyTheChunk(t *testing.T) {
+func TestRepairYieldsToSavesUnlessTheNextLossWouldDestroyTheChunk(t *testing.T) {
 	c, layout := startIndexedCluster(t, 6, 6), stripe.ChooseLayout(6)
 	for lossCount, isLimited := range map[int]bool{1: true, 2: false} {
 		chunk, holders := c.putChunk(layout, 0, 1)
 		c.deleteCopies(chunk, holders[1:][:lossCount]...)
 		s := c.servers[holders[0]]
 		plans, held := s.planRebalancing(t.Context(), s.disk.listCopies(chunk.Chunk))
-		batch := &moveBatch{held: held, repairLimiter: rate.NewLimiter(1, 0)} // It fails every wait.
-		s.busyTime.Record()
-		s.disk.backoff.reduceRate(time.Minute)
-		require.Equal(t, isLimited, s.waitForRepairTurn(t.Context(), plans[0], batch) != nil)
+		batch := s.newMoveBatch(held)
+		s.activeTime.Record()
+		release, err := s.acquireRepairTurn(t.Context(), plans[0], batch)
+		require.NoError(t, err)
+		require.Equal(t, !isLimited, batch.repairBytes.TryAcquire(core.MaxChunkSize))
+		release()
 	}
 }
 

@@ -65,7 +65,7 @@ type server struct {
 	rebuildMutexes [256]sync.Mutex // By core.ChunkID.GetShard.
 
 	sweeps                    sweepState
-	busyTime                  core.Progress // See isBusy.
+	activeTime, busyTime      core.Progress // See runLoadSamples.
 	lastRebalance             atomic.Pointer[pb.RebalanceRecord]
 	isInventoryChecked        atomic.Bool
 	sweptPolicyRevision       atomic.Uint64

@@ -268,6 +268,5 @@ func (g *group) finishCommit(stagingErr error) error {
 	}
 	g.store.state.Store(new(g.state))
 	g.store.tracking.Store(new(g.tracking))
-	g.store.writtenBytes.Add(g.size)
 	return nil
 }

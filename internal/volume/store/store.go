@@ -25,6 +25,7 @@ const (
 	segmentSuffix      = ".segment"
 	defaultSegmentSize = 1 << 30
 	indexCacheSize     = 64 << 20
+	maxNewChunkAge     = time.Minute
 )
 
 // The first byte of an index key. link.go, group_index.go and tracking.go have more.
@@ -76,7 +77,7 @@ type Store struct {
 
 	tracking      atomic.Pointer[trackingState]
 	sweepProgress atomic.Pointer[SweepProgress]
-	writtenBytes  atomic.Int64
+	savedBytes    atomic.Int64
 	runs          runHistory // Constant after Open.
 }
 
@@ -160,8 +161,11 @@ func (s *Store) Close() error {
 // Put durably stores copies. Over an existing copy it replaces corrupt bytes and keeps the stamp
 // that covers the other one; it fails with KindExists if that copy has another length or checksum.
 func (s *Store) Put(copies ...Copy) error {
-	intactExtents := map[extent]bool{}
+	intactExtents, oldestNewID := map[extent]bool{}, core.GetChunkIDPrefix(time.Now().Add(-maxNewChunkAge))
 	for _, content := range copies {
+		if bytes.Compare(content.ID[:], oldestNewID) >= 0 {
+			s.savedBytes.Add(int64(len(content.Data)))
+		}
 		if content.Fragment.IsCoded() && !s.AcceptsFragments() {
 			return core.Errorf(core.KindUnavailable, "%v needs cluster version %d", content.GetKey(), core.ClusterVersion3)
 		}
@@ -201,8 +205,8 @@ func listIDs(deletions []Deletion) []core.ChunkID {
 // GetUsage returns the totals of all copies.
 func (s *Store) GetUsage() Usage { return s.state.Load().Usage }
 
-// GetWrittenBytes returns the size of the records that were stored since Open.
-func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
+// GetSavedBytes returns the bytes of new chunks that were passed to Put since Open. Those of a repair or a move are older.
+func (s *Store) GetSavedBytes() int64 { return s.savedBytes.Load() }
 
 // GetCommitDelay returns for how long the running commit, if any, has been waiting for the disk.
 func (s *Store) GetCommitDelay() time.Duration {
