@@ -43,4 +43,4 @@ digest on both routes, and with it the second encoding after a failed attempt, b
 | Direct route | 5,818; 5,717; 6,541 | 1.5; 6.3 and 1.4; 6.5 and 0.7; 1.7 | 2.88; 2.98; 2.64 | 64; 60; 94% |
 
 **A wrong guess:** a grant that found a queue kept the route off for a second. Hosts pause a link's coordinator, the requests then arrive together, and a third of the chunks took the assembler
-although the link was two thirds full. The next grant without a queue now ends that. This change was not measured alone. At full size 77 to 80% of `lon`'s chunks then went directly, on links that were up to 93% full.
+although the link was two thirds full. The next grant without a queue now ends that. This change was not measured alone. At full size 77 to 80% of `lon`'s chunks then went directly, on links that were up to 86% full.
