@@ -88,6 +88,9 @@ func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
 	return s.observed.getTarget(lease.ID()), nil
 }
 
+// GetFlow implements content.Store. The flow of a file is the directory in which it was opened.
+func (s *chunkStore) GetFlow() uint64 { return s.loadSource.Directory }
+
 // SaveChunk implements content.Store.
 func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error) {
 	defer s.markIntact(chunk) // No commit names the chunk of a failed upload.
@@ -121,6 +124,7 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
 		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
 		MayDeferOffSiteCopy: target.MayDeferOffSiteCopy,
+		IsLight:             target.IsLight,
 		Push:                pushOrder,
 		MayReplaceID:        !target.SiteOnly, // The instance of a clone at this site keeps the clone's ID.
 		MayDeferAfterOutage: func() bool { return !target.SiteOnly && !s.requiresOffSiteCopy && s.client.readOfflineMode(ctx) },

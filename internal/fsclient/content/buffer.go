@@ -27,6 +27,8 @@ type Target struct {
 	SiteOnly           bool
 
 	MayDeferOffSiteCopy bool
+	// IsLight is set only for Store.SaveChunk, if the chunk's flow has few bytes in progress.
+	IsLight bool
 }
 
 // Store reads and writes the chunks of one file.
@@ -38,6 +40,8 @@ type Store interface {
 	// SaveChunk makes a chunk durable, and may give it another ID. It takes bounded time after the last call of
 	// onProgress, which means that the chunk is in a queue that moves. Calls run concurrently.
 	SaveChunk(ctx context.Context, target Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error)
+	// GetFlow returns the ID of the group of files that are queued as one, or zero.
+	GetFlow() uint64
 	// RecordProgress is called when an upload of the file advances, or one that it waits for.
 	RecordProgress()
 	// DiscardChunks deletes saved chunks that no commit names, without blocking.

@@ -37,6 +37,8 @@ func (s *memoryStore) ReadChunk(_ context.Context, chunk *pb.Chunk, buffer []byt
 
 func (*memoryStore) RecordProgress() {}
 
+func (*memoryStore) GetFlow() uint64 { return 0 }
+
 func (*memoryStore) GetTarget(context.Context) (Target, error) { return Target{}, nil }
 
 // SaveChunk retains data itself, so that ReadChunk detects a later modification.

@@ -26,10 +26,11 @@ type Pool struct {
 	// Uploads inside the site have their own budget, so that they continue while
 	// the site is cut off and the other uploads wait.
 	globalUploads, siteUploads *uploadBudget
+	lightUploads               lightUploads
 }
 
 // NewPool returns a pool that keeps at most memorySize uncommitted bytes in
-// memory, half as many in uploads and a quarter as many in backlogs.
+// memory, half as many in uploads, and a quarter as many each in light uploads and in backlogs.
 // An empty spillDirectory selects os.TempDir.
 func NewPool(spillDirectory string, memorySize int64) *Pool {
 	uploadSize := max(memorySize/2, core.MaxChunkSize)
@@ -38,6 +39,7 @@ func NewPool(spillDirectory string, memorySize int64) *Pool {
 		spillDirectory: spillDirectory,
 		memory:         semaphore.NewWeighted(memorySize),
 		backlogs:       semaphore.NewWeighted(memorySize / 4),
+		lightUploads:   lightUploads{budget: semaphore.NewWeighted(memorySize / 4), bytesByFlow: map[uint64]int64{}},
 		globalUploads:  &uploadBudget{Weighted: semaphore.NewWeighted(uploadSize)},
 		siteUploads:    &uploadBudget{Weighted: semaphore.NewWeighted(uploadSize)},
 	}

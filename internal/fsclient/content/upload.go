@@ -117,14 +117,15 @@ func (b *Buffer) startRemainingUploads(ctx context.Context, target Target) error
 // writer down to the rate of the links.
 func (b *Buffer) startUpload(ctx context.Context, source *segment, target Target) error {
 	budget, offset, length := b.pool.getUploadBudget(target), uint64(source.offset), source.length
-	if err := budget.acquireBytes(ctx, length, b.store.RecordProgress); err != nil {
+	isLight, release, err := b.admitUpload(ctx, target, length)
+	if err != nil {
 		return err
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	data, err := b.detachSegment(ctx, source)
 	if err != nil {
-		budget.Release(length)
+		release()
 		return err
 	}
 	recordProgress := func() {
@@ -133,10 +134,10 @@ func (b *Buffer) startUpload(ctx context.Context, source *segment, target Target
 	}
 	ctx, cancel := context.WithCancel(context.Background()) // The upload outlives the call.
 	started := &upload{target: target, cancel: cancel, done: make(chan struct{})}
-	source.upload, source.isShared = started, true
+	source.upload, source.isShared, target.IsLight = started, true, isLight
 	go func() {
 		defer cancel()
-		defer budget.Release(length)
+		defer release()
 		defer close(started.done)
 		chunk := core.NewChunk(offset, data)
 		locations, err := b.store.SaveChunk(ctx, target, chunk, data, recordProgress)

@@ -45,6 +45,8 @@ type SaveRequest struct {
 	MayDeferOffSiteCopy bool
 	// MayDeferAfterOutage, if set, is called before each retry, and has the effect of MayDeferOffSiteCopy on it.
 	MayDeferAfterOutage func() bool
+	// IsLight lets the chunk overtake bulk saves, although this client has many in progress.
+	IsLight bool
 	// OnProgress, if set, is called repeatedly while the chunk waits in a queue that moves.
 	OnProgress func()
 	// OnAbandonedCopies, if set, gets pb.Chunk.AbandonedLocations before a successful return, unless the first attempt to send a stripe succeeds.
@@ -70,7 +72,7 @@ func (r SaveRequest) encodeHeader() *pb.SaveChunkRequest {
 // location, and returns those locations. A copy in the bucket has generation 0.
 // Save retries outages until ctx ends or core.IsLastingOutage, and then returns the outage's error.
 func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSet, error) {
-	isBulk := c.savingBytes.Add(int64(len(request.Data))) > maxLightBytes
+	isBulk := c.savingBytes.Add(int64(len(request.Data))) > maxLightBytes && !request.IsLight
 	defer c.savingBytes.Add(-int64(len(request.Data)))
 	c.refreshLagReport(ctx)
 	var sendCount atomic.Int64
