@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -99,17 +100,42 @@ func (t *StagedTree) submitMutation(ctx context.Context, mutation *pb.Mutation) 
 
 // CreateEntries changes the tree. The change becomes durable with Publish.
 func (t *StagedTree) CreateEntries(ctx context.Context, request *pb.CreateEntries) error {
-	return t.submitMutation(ctx, &pb.Mutation{Operation: &pb.Mutation_CreateEntries{CreateEntries: request}})
+	return t.submitUntilAnswered(ctx, &pb.Mutation{Operation: &pb.Mutation_CreateEntries{CreateEntries: request}})
+}
+
+func (t *StagedTree) submitUntilAnswered(ctx context.Context, mutation *pb.Mutation) error {
+	mutation.RequestId = t.lease.BeginRequest()
+	defer t.lease.CompleteRequest(mutation.RequestId)
+	return t.RepeatDuringOutage(ctx, func() error { return t.submitMutation(ctx, mutation) })
+}
+
+const outageRetryDelay = 200 * time.Millisecond
+
+// RepeatDuringOutage repeats an idempotent step for as long as a close would wait: until ctx ends, or an outage has lasted for save_timeout.
+func (t *StagedTree) RepeatDuringOutage(ctx context.Context, step func() error) error {
+	outageKinds := []core.ErrorKind{core.KindTimeout, core.KindUnavailable, core.KindUnreachable, core.KindNotLeader}
+	for {
+		err := step()
+		if !slices.Contains(outageKinds, core.GetKind(err)) || core.IsLastingOutage(err, time.Duration(t.client.options.Endpoint.Config().SaveTimeout)) ||
+			core.Sleep(ctx, outageRetryDelay) != nil {
+			return err
+		}
+	}
 }
 
 // CreateLink is Client.CreateLink that restores a file which has lost all its names since it was opened.
 func (t *StagedTree) CreateLink(ctx context.Context, id core.InodeID, link Link) error {
-	_, err := t.client.CreateLink(ctx, id, link)
-	if !core.IsNotFound(err) {
+	err := t.RepeatDuringOutage(ctx, func() error {
+		_, err := t.client.CreateLink(ctx, id, link)
+		return err
+	})
+	if core.GetKind(err) == core.KindExists { // Only an earlier attempt can have created the name.
+		return nil
+	} else if !core.IsNotFound(err) {
 		return err
 	}
 	restore := &pb.RestoreEntry{Link: link.encode(), Inode: uint64(id)}
-	return t.submitMutation(ctx, &pb.Mutation{Operation: &pb.Mutation_RestoreEntry{RestoreEntry: restore}})
+	return t.submitUntilAnswered(ctx, &pb.Mutation{Operation: &pb.Mutation_RestoreEntry{RestoreEntry: restore}})
 }
 
 func (t *StagedTree) encode() *pb.StagedTree {
@@ -126,11 +152,16 @@ func (t *StagedTree) Publish(ctx context.Context) error {
 		return err
 	}
 	failpoint.Reach("before-publish-tree")
-	_, err = t.client.createName(ctx, t.Link, &pb.Mutation{
-		Durable: !rules.HasSiteDurabilityWithin(t.Path), Caller: getCredentials(ctx),
-		Operation: &pb.Mutation_PublishTree{PublishTree: &pb.PublishTree{Tree: t.encode(), Path: []byte(t.Path)}},
+	isInDoubt := false
+	err = t.RepeatDuringOutage(ctx, func() error {
+		_, err := t.client.createName(ctx, t.Link, &pb.Mutation{
+			Durable: !rules.HasSiteDurabilityWithin(t.Path), Caller: getCredentials(ctx),
+			Operation: &pb.Mutation_PublishTree{PublishTree: &pb.PublishTree{Tree: t.encode(), Path: []byte(t.Path)}},
+		})
+		isInDoubt = isInDoubt || err != nil && mayHaveTakenEffect(err)
+		return err
 	})
-	if err != nil && mayHaveTakenEffect(err) {
+	if err != nil && isInDoubt {
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	return err

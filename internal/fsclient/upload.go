@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/load"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -25,6 +26,7 @@ type Uploader struct {
 	client   *Client
 	window   *semaphore.Weighted
 	progress core.Progress
+	source   load.Source
 }
 
 // WithSaveTimeout returns a context that ends after save_timeout without the progress of an upload, or a call of recordProgress.
@@ -33,9 +35,9 @@ func (u *Uploader) WithSaveTimeout(ctx context.Context) (_ context.Context, canc
 	return ctx, cancel, u.progress.Record
 }
 
-// NewUploader returns an Uploader with a window of its own.
-func (c *Client) NewUploader() *Uploader {
-	return &Uploader{client: c, window: semaphore.NewWeighted(uploaderWindow)}
+// NewUploader returns an Uploader with a window of its own, whose load counts for uid and directory.
+func (c *Client) NewUploader(uid uint32, directory core.InodeID) *Uploader {
+	return &Uploader{client: c, source: load.Source{UID: uid, Directory: uint64(directory)}, window: semaphore.NewWeighted(uploaderWindow)}
 }
 
 // Upload has the stored chunks of one local file, which no commit names. The zero value has none.
@@ -191,7 +193,10 @@ func (u *Uploader) storeChunk(ctx context.Context, file LocalFile, target conten
 		if objective, _ := u.client.evaluatePolicy([]string{file.Path}, file.Size); objective.Allowed != target.Allowed {
 			return core.Errorf(core.KindUnprotected, "the residency of %q has changed", file.Path)
 		}
-		locations, err := newChunkStore(u.client, nil).SaveChunk(ctx, target, chunk, data, onProgress)
+		store := newChunkStore(u.client, nil)
+		store.loadSource = u.source
+		store.recordWrite(len(data))
+		locations, err := store.SaveChunk(ctx, target, chunk, data, onProgress)
 		if err == nil {
 			proto.Merge(result, chunk)
 			result.Locations = uint64(locations)
@@ -222,7 +227,7 @@ func (u *Uploader) Discard(uploads ...*Upload) {
 	}
 }
 
-// DropUnprotectedChunks removes the chunks that have lost a location since they were stored, and returns the uploads that had one.
+// DropUnprotectedChunks removes the chunks that have lost a location since they were stored, and returns the uploads that had one, also with an error.
 func (u *Uploader) DropUnprotectedChunks(ctx context.Context, uploads []*Upload) (map[*Upload]bool, error) {
 	isIncomplete := map[*Upload]bool{}
 	for target, chunks := range groupByTarget(uploads) {
@@ -230,7 +235,7 @@ func (u *Uploader) DropUnprotectedChunks(ctx context.Context, uploads []*Upload)
 		store.observed = &observation{objective: policy.Objective{Allowed: target.Allowed, SiteDurability: target.SiteOnly, MayDeferOffSiteCopy: target.MayDeferOffSiteCopy}}
 		unprotected, err := (&save{store: store}).findUnprotectedChunks(ctx, chunks)
 		if err != nil {
-			return nil, err
+			return isIncomplete, err
 		}
 		for _, upload := range uploads {
 			count := len(upload.chunks)

@@ -63,8 +63,15 @@ func (v *View) findStagedDirectory(tree *pb.StagedTree) *inode {
 }
 
 func (p *planner) planPublishTree(request *pb.PublishTree) error {
-	target, err := p.requireFreeEntry(request.GetTree().GetLink())
+	target, err := p.requireEntry(request.GetTree().GetLink())
 	if err != nil {
+		return err
+	}
+	if target.child != nil && target.child.id == request.Tree.Inode { // The client has lost the first result.
+		p.outcome.Inode = target.child.id
+		return nil
+	}
+	if err := p.checkNameIsFree(target); err != nil {
 		return err
 	}
 	node := p.findStagedDirectory(request.Tree)

@@ -49,6 +49,7 @@ func TestStagedTreeAppearsInOneRecord(t *testing.T) {
 	c.mum.requireRefusal(core.KindConflict, publish)
 
 	c.van.requireSuccess(publish)
+	c.van.requireSuccess(publish) // As after a lost response.
 	c.requireConvergence()
 	require.NotNil(t, c.mum.statPath("/parent/tree/d/g"))
 	c.van.requireRefusal(core.KindNotFound, publish.Tree)

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/treecopy"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -36,7 +37,7 @@ func (t *Tree) Commit(ctx context.Context, statistics *treecopy.Statistics) (err
 	if err := t.freeze(ctx); err != nil {
 		return err
 	}
-	ctx, cancel, recordProgress := t.uploader.WithSaveTimeout(fsclient.WithCredentials(ctx, t.caller))
+	ctx, cancel, recordProgress := t.uploader.WithSaveTimeout(metaclient.WithAuthor(fsclient.WithCredentials(ctx, t.caller), t.creator))
 	defer cancel()
 	context.AfterFunc(ctx, t.stopUploads) // The commit waits for those in progress.
 	for attempt := range maxCommitAttemptCount {
@@ -131,13 +132,14 @@ func (c *commit) encodeLink(e entry) *pb.Link {
 
 func (c *commit) run(ctx context.Context) error {
 	c.statistics.ChangedFiles.Store(0)
-	c.statistics.CopiedBytes.Store(0)
 	c.statistics.Directories.Store(1)
 	if err := c.listEntries(); err != nil {
 		return err
 	}
 	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return c.finishUploads(taskContext) })
+	tasks.Go(func() error {
+		return c.destination.RepeatDuringOutage(taskContext, func() error { return c.finishUploads(taskContext) })
+	})
 	tasks.Go(func() error {
 		for _, level := range c.levels {
 			if err := c.submitBatches(taskContext, level, c.addCreation); err != nil {
@@ -200,6 +202,7 @@ func (c *commit) finishUploads(ctx context.Context) error {
 	if err := c.table.client.Barrier(ctx); err != nil { // The rules may have changed.
 		return err
 	}
+	c.statistics.CopiedBytes.Store(0)
 	if err := c.uploadFiles(ctx, nil); err != nil {
 		return err
 	}
@@ -208,6 +211,13 @@ func (c *commit) finishUploads(ctx context.Context) error {
 		uploads = append(uploads, &file.upload)
 	}
 	isIncomplete, err := c.uploader.DropUnprotectedChunks(ctx, uploads)
+	for _, file := range c.files {
+		if isIncomplete[&file.upload] {
+			file.contentMutex.Lock()
+			file.uploadedChangeCount = 0
+			file.contentMutex.Unlock()
+		}
+	}
 	if err != nil || len(isIncomplete) == 0 {
 		return err
 	}
@@ -239,7 +249,7 @@ func (c *commit) uploadFile(ctx context.Context, file entry, isIncomplete bool) 
 	if !isIncomplete {
 		defer c.statistics.CopiedBytes.Add(file.size)
 	}
-	if isIncomplete || file.mayBeMapped || file.uploadedChangeCount != file.changeCount || !c.uploader.IsUsable(ctx, &file.upload, local.Path, local.Size) {
+	if file.mayBeMapped || file.uploadedChangeCount != file.changeCount || !c.uploader.IsUsable(ctx, &file.upload, local.Path, local.Size) {
 		return file.storeContent(ctx, local, file.changeCount)
 	}
 	return nil
@@ -256,8 +266,11 @@ func (c *commit) submitBatches(ctx context.Context, entries []entry, add func(*p
 		}
 		entries = entries[count:]
 		tasks.Go(func() error {
-			defer c.recordProgress() // An error ends the commit.
-			return c.destination.CreateEntries(taskContext, batch)
+			err := c.destination.CreateEntries(taskContext, batch)
+			if err == nil {
+				c.recordProgress()
+			}
+			return err
 		})
 	}
 	if err := tasks.Wait(); err != nil {

@@ -292,8 +292,10 @@ func (r router) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name 
 }
 
 func (r router) StatFs(cancel <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	if r.table.getNode(header.NodeId) != nil {
-		header.NodeId = fuse.FUSE_ROOT_ID
+	if n := r.table.getNode(header.NodeId); n != nil { // The quotas of the parent apply.
+		n.tree.mutex.Lock()
+		header.NodeId = n.tree.parentID
+		n.tree.mutex.Unlock()
 	}
 	return r.RawFileSystem.StatFs(cancel, header, out)
 }

@@ -70,7 +70,7 @@ func (t *Table) StartTree(ctx context.Context, caller fuse.Caller, link fsclient
 		return nil, err
 	}
 	tree := &Tree{
-		table: t, link: link, creator: caller.Uid, caller: t.mount.GetCredentials(caller).Encode(), uploader: t.client.NewUploader(),
+		table: t, link: link, creator: caller.Uid, caller: t.mount.GetCredentials(caller).Encode(), uploader: t.client.NewUploader(caller.Uid, link.Parent),
 		files: map[*node]struct{}{}, writtenNow: map[*node]struct{}{}, references: map[core.InodeID]*node{},
 	}
 	if tree.initial, err = t.client.StartTree(fsclient.WithCredentials(ctx, tree.caller), link, attributes); err != nil {
