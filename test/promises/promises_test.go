@@ -101,7 +101,7 @@ func waitForSave(t *testing.T, historyDirectory string, client int) (path string
 			return err
 		}
 		index := slices.IndexFunc(histories[0].Operations, func(operation *history.Operation) bool {
-			return operation.Kind == history.KindSave && operation.Outcome == history.OutcomeOK
+			return operation.Kind == history.KindSave && operation.Outcome == history.OutcomeOK && operation.Size > 0 // A tree has no size.
 		})
 		if index < 0 {
 			return fmt.Errorf("client %d has saved nothing", client)

@@ -55,6 +55,9 @@ func (r *recorder) readTree(ctx context.Context) error {
 
 // readDirectory finds the version of a directory's token, if it has one.
 func readDirectory(c call) error {
+	if isTree(c.Path) {
+		return readStagedTree(c)
+	}
 	file, err := os.Open(filepath.Join(c.getPath(), tokenFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

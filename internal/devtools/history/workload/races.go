@@ -29,17 +29,17 @@ const (
 // tokenFileName is the file that holds the version of a directory.
 const tokenFileName = "token"
 
-// waitForRace returns the number of the next race once it starts.
-func (c *client) waitForRace(ctx context.Context) (number int, err error) {
-	number, _ = c.getPeriod(racePeriod)
+// waitForPeriod returns the number of the next period once it starts.
+func (c *client) waitForPeriod(ctx context.Context, length time.Duration) (number int, err error) {
+	number, _ = c.getPeriod(length)
 	number++
-	return number, core.Sleep(ctx, time.Until(c.options.StartTime.Add(time.Duration(number)*racePeriod)))
+	return number, core.Sleep(ctx, time.Until(c.options.StartTime.Add(time.Duration(number)*length)))
 }
 
 func formatTokenName(raceNumber int) string { return fmt.Sprint("token-", raceNumber) }
 
 func (c *client) joinRace(ctx context.Context) {
-	number, err := c.waitForRace(ctx)
+	number, err := c.waitForPeriod(ctx, racePeriod)
 	host := c.group[number%len(c.group)]
 	if err != nil || !c.isHostReady(host) {
 		return
@@ -62,7 +62,7 @@ func (c *client) joinRace(ctx context.Context) {
 
 // stageToken creates the source of the race after the next, if this client is its host.
 func (c *client) stageToken(ctx context.Context) {
-	number, err := c.waitForRace(ctx)
+	number, err := c.waitForPeriod(ctx, racePeriod)
 	number++
 	if err != nil || c.group[number%len(c.group)] != c.index {
 		return

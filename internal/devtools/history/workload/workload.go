@@ -134,6 +134,8 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{500 * time.Millisecond, c.updateCounter},
 		{2 * time.Second, func() { c.prefetchTexture(ctx) }},
 		{time.Second, c.readTexture},
+		{time.Second, c.readRecentTree},
+		{0, func() { c.saveTree(ctx) }},
 		{0, func() { c.joinRace(ctx) }},
 		{0, func() { c.stageToken(ctx) }},
 	}
