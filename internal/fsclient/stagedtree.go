@@ -170,21 +170,20 @@ func (t *StagedTree) Publish(ctx context.Context) error {
 // abandonTimeout covers the round trips to another site's directory.
 const abandonTimeout = time.Second
 
-// Abandon has the meta nodes remove the tree, unless it is published. After abandonTimeout it continues in the background.
+// Abandon has the meta nodes remove the tree, unless it is published. After a failure or abandonTimeout it continues in the background.
 func (t *StagedTree) Abandon() {
-	done, ctx := make(chan struct{}), t.client.lifetime
+	ctx := t.client.lifetime
+	wait, endWait := context.WithTimeout(ctx, abandonTimeout)
 	go func() {
-		defer close(done)
+		defer endWait()
 		for err := ctx.Err(); err == nil && !t.HasLostLease(); err = core.Sleep(ctx, core.LeaseRenewInterval) {
 			err := t.submitMutation(ctx, &pb.Mutation{Operation: &pb.Mutation_AbandonTree{AbandonTree: t.encode()}})
 			if err == nil || core.IsNotFound(err) {
 				return
 			}
+			endWait()
 			slog.Debug("cannot abandon a staged tree yet", "path", t.Path, "error", err)
 		}
 	}()
-	select {
-	case <-done:
-	case <-time.After(abandonTimeout):
-	}
+	<-wait.Done()
 }
