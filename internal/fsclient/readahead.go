@@ -93,6 +93,7 @@ func (r *readAhead) beginFile(client *Client, entry *Entry, read pattern.Range) 
 // computeLimits shortens the windows to maxWindowChunkCount chunks, if that many are near read.
 func (r *readAhead) computeLimits(client *Client, read pattern.Range) pattern.Limits {
 	limits := pattern.Limits{Size: r.layout.Size, NearWindow: min(maxMemoryWindow, client.getMemoryWindow()), FarWindow: client.prefetches.MaxWindow}
+	limits.ForwardEnd = r.layout.ConvertToPositions(pattern.Range{End: findWindowLimit(r.version, read.End, maxWindowChunkCount)}).End
 	if chunks := r.version.GetChunks(); len(chunks) > maxWindowChunkCount {
 		first := min(findChunkAfter(chunks, read.End), len(chunks)-maxWindowChunkCount-1)
 		span := r.layout.ConvertToPositions(pattern.Range{Start: int64(chunks[first].GetOffset()), End: int64(chunks[first+maxWindowChunkCount].GetOffset())})

@@ -32,6 +32,7 @@ const (
 // Limits bound the windows of all the streams of a file together.
 type Limits struct {
 	Size       int64 // Of the file.
+	ForwardEnd int64 // No forward window passes it. It is at most Size.
 	NearWindow int64
 	FarWindow  int64
 }
@@ -69,7 +70,7 @@ type Tracker struct {
 	runStarts []int64
 }
 
-// RecordRead takes a non-empty read. With expectsWholeFile, each run gets the largest forward window at once.
+// RecordRead takes a non-empty read. With expectsWholeFile, the first few runs get the largest forward window at once.
 func (t *Tracker) RecordRead(read Range, limits Limits, expectsWholeFile bool) Prediction {
 	current, isNew := t.extendRun(read)
 	var strided *stridedStream
@@ -83,7 +84,7 @@ func (t *Tracker) RecordRead(read Range, limits Limits, expectsWholeFile bool) P
 		return current.predictBackward(windowFactor*length, limits)
 	case strided != nil:
 		return strided.predictRecords(limits)
-	case expectsWholeFile:
+	case expectsWholeFile && len(t.runs) <= maxLag:
 		return current.predictForward(limits.FarWindow, limits)
 	case current.Start == 0 && length >= minRunLengthFromStart:
 		return current.predictForward(windowFactorFromStart*length, limits)
@@ -166,7 +167,7 @@ func appendNonEmpty(ranges []Range, start, end int64) []Range {
 
 func (r *run) predictForward(window int64, limits Limits) (prediction Prediction) {
 	window = min(window, limits.FarWindow)
-	nearEnd, farEnd := min(RoundUpToChunk(r.End+min(window, limits.NearWindow)), limits.Size), min(RoundUpToChunk(r.End+window), limits.Size)
+	nearEnd, farEnd := min(RoundUpToChunk(r.End+min(window, limits.NearWindow)), limits.ForwardEnd), min(RoundUpToChunk(r.End+window), limits.ForwardEnd)
 	prediction.Near, prediction.Far = appendNonEmpty(nil, max(r.near.End, r.End), nearEnd), appendNonEmpty(nil, max(r.far.End, nearEnd), farEnd)
 	r.isBackward, r.near, r.far = false, Range{Start: r.Start, End: max(r.near.End, nearEnd)}, Range{Start: r.Start, End: max(r.far.End, farEnd)}
 	return prediction

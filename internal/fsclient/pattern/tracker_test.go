@@ -17,7 +17,7 @@ const (
 	mebibyte = 1 << 20
 )
 
-var testLimits = Limits{Size: 1024 * mebibyte, NearWindow: 32 * mebibyte, FarWindow: 256 * mebibyte}
+var testLimits = Limits{Size: 1024 * mebibyte, ForwardEnd: 1024 * mebibyte, NearWindow: 32 * mebibyte, FarWindow: 256 * mebibyte}
 
 // listReads rounds to pages, as the kernel does, and splits each record into requests of at most 1 MiB.
 func listReads(start, step, length int64, count int) (reads []Range) {
@@ -100,7 +100,7 @@ func TestExtentsOfASparseFileAreOneStream(t *testing.T) {
 		extents = append(extents, Range{Start: offset, End: offset + 1000})
 	}
 	layout, limits := NewLayout(version), testLimits
-	limits.Size = layout.Size
+	limits.Size, limits.ForwardEnd = layout.Size, layout.Size
 	var tracker Tracker
 	require.Empty(t, tracker.RecordRead(layout.ConvertToPositions(extents[0]), limits, false).Near)
 	prediction := tracker.RecordRead(layout.ConvertToPositions(extents[1]), limits, false)
@@ -127,4 +127,12 @@ func TestPartsFollowTheSizeOfEachFile(t *testing.T) {
 		require.True(t, ranges.Contains(expected), "%v lacks %v", ranges, expected)
 	}
 	require.Less(t, CountBytes(ranges), CountBytes(listParts(size))*4/3)
+}
+
+func TestRandomReadsEndTheExpectationOfAWholeFile(t *testing.T) {
+	var tracker Tracker
+	for index, offset := range []int64{900, 20, 610, 333, 70, 801, 150} {
+		prediction := tracker.RecordRead(Range{Start: offset * mebibyte, End: offset*mebibyte + 1}, testLimits, true)
+		require.Equal(t, index < maxLag, len(prediction.Near) > 0, "read %d", index)
+	}
 }

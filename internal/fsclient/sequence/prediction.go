@@ -72,6 +72,9 @@ func (p *Predictor) startPrediction(name string, step int, parts pattern.Parts, 
 
 // computeWindow returns how many files like those of the recent visits current may fetch ahead.
 func (p *Predictor) computeWindow(current *prediction) int {
+	if len(p.visits) == 0 { // The client has replaced the predictor of an open file.
+		return 0
+	}
 	var totalSize int64
 	for _, visit := range p.visits {
 		totalSize += visit.GetSize()

@@ -214,3 +214,12 @@ func TestFastReaderOfAnotherShotDoesNotSeparateCompanions(t *testing.T) {
 		require.ElementsMatch(t, strings.Fields(expected), strings.Fields(slow.readFiles("")))
 	})
 }
+
+func TestPredictorWithoutVisitsPredictsNoPlayback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader := newTestReader(t, 2)
+		reader.versionsByName = map[string]uint64{"f0": 0}
+		reader.companions.PredictPlayback(reader.getPredictor("f1"), "f1")
+		require.Empty(t, reader.readFiles(""))
+	})
+}
