@@ -87,7 +87,7 @@ func (n *network) requestGrant(ctx context.Context, location core.Location, d di
 	request := &pb.AcquireBandwidthRequest{Location: uint32(location), Inbound: d == inbound, ByteCount: uint32(byteCount), TrafficClass: class, ChunkId: id[:]}
 	start := time.Now()
 	err := n.callCoordinator(ctx, request)
-	if err == nil && class == classDemand && time.Since(start) > minQueueDelay {
+	if err == nil && (class == classDemand || class == classBulkSave) && time.Since(start) > minQueueDelay {
 		n.links[location][d].demandProgress.Record()
 	}
 	linkWaitSeconds.WithLabelValues(classLabels[class]).Observe(time.Since(start).Seconds())

@@ -8,7 +8,7 @@ import (
 // Label values, indexed by direction and by pb.TrafficClass.
 var (
 	directionLabels = [...]string{"sent", "received"}
-	classLabels     = [...]string{"demand", "presync_high", "presync_normal", "presync_low", "repair"}
+	classLabels     = [...]string{"demand", "presync_high", "presync_normal", "presync_low", "repair", "demand"}
 )
 
 var (

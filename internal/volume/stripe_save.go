@@ -27,8 +27,11 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// classBulkSave is the class in stripeWindow of a writer with many saves. All saves have classDemand on a link.
-const classBulkSave = pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_NORMAL
+// The saves of a writer with many in progress have their own queue on a link, which takes turns with classDemand. In stripeWindow they yield to it.
+const (
+	classBulkSave   = pb.TrafficClass_TRAFFIC_CLASS_BULK_SAVE
+	classBulkWindow = pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_NORMAL
+)
 
 // maxWindowDuration bounds how long a paused or slow writer keeps others out of stripeWindow, which reserves no memory.
 const maxWindowDuration = 2 * time.Second
@@ -105,23 +108,17 @@ func (s *stripeSave) waitForAdmission(ctx context.Context, isBulk bool, startTim
 		return nil, err
 	}
 	defer s.reportQueueProgress(s.getCandidates(), startTime, func() error { return s.stream.Send(&pb.SaveStripeResponse{Queued: true}) })()
-	class := classDemand
-	if isBulk {
-		class = classBulkSave
-	}
-	// However many saves a connection announces, only its share of them is ahead of another's.
-	_, releaseShare, err := s.senders.uploadShares.acquireShare(ctx, getCallerAddress(ctx), connectionShareSize, int64(s.length))
-	if err != nil {
-		return nil, err
-	}
-	err = s.stripeWindow.Acquire(ctx, class, s.length)
-	releaseShare()
+	leaveWindow, err := s.enterWindow(ctx, isBulk)
 	if err != nil {
 		return nil, err
 	}
 	if err := s.selectLocation(); err != nil { // The loads of the links have changed meanwhile.
-		s.stripeWindow.Release(s.length)
+		leaveWindow()
 		return nil, err
+	}
+	class := classDemand
+	if isBulk {
+		class = classBulkSave
 	}
 	grantSize := s.length
 	if s.direct = s.planDirectRoute(); s.direct != nil {
@@ -130,13 +127,29 @@ func (s *stripeSave) waitForAdmission(ctx context.Context, isBulk bool, startTim
 	endTransfer := s.network.beginTransfer(s.location, outbound, s.length)
 	release = sync.OnceFunc(func() {
 		endTransfer()
-		s.stripeWindow.Release(s.length)
+		leaveWindow()
 	})
-	if err := s.network.acquireBandwidth(ctx, s.location, outbound, classDemand, core.ChunkID(s.header.GetChunk().GetId()), grantSize); err != nil {
+	if err := s.network.acquireBandwidth(ctx, s.location, outbound, class, core.ChunkID(s.header.GetChunk().GetId()), grantSize); err != nil {
 		release()
 		return nil, err
 	}
 	return release, nil
+}
+
+func (s *stripeSave) enterWindow(ctx context.Context, isBulk bool) (leave func(), err error) {
+	class := classBulkWindow
+	if !isBulk {
+		if class = classDemand; s.lightStripeWindow.TryAcquire(int64(s.length)) {
+			return func() { s.lightStripeWindow.Release(int64(s.length)) }, nil
+		}
+	}
+	// However many saves a connection announces, only its share of them is ahead of another's.
+	_, releaseShare, err := s.senders.uploadShares.acquireShare(ctx, getCallerAddress(ctx), connectionShareSize, int64(s.length))
+	if err != nil {
+		return nil, err
+	}
+	defer releaseShare()
+	return func() { s.stripeWindow.Release(s.length) }, s.stripeWindow.Acquire(ctx, class, s.length)
 }
 
 // getPacedDuration returns the time on the link that the chunk's grant covers.

@@ -193,7 +193,7 @@ func TestWriterThatSendsNoFragmentsDoesNotKeepTheWindow(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	windowSize := computeStripeWindow(c.Config(), core.SiteID(lon), minLinkMemory)
+	windowSize := computeStripeWindow(c.Config(), core.SiteID(lon), minLinkMemory) + minStripeWindow
 	for plannedBytes := 0; plannedBytes <= windowSize; {
 		stream, err := pb.NewVolumeClient(connection).SaveStripe(ctx)
 		require.NoError(t, err)

@@ -53,9 +53,10 @@ type server struct {
 
 	saveMemory, siteStoreMemory, nodeStoreMemory, stragglerMemory, rebuildMemory *semaphore.Weighted
 
-	replicateMemory *pacer.Budget
-	stripeWindow    *pacer.Budget // See computeStripeWindow.
-	assemblies      assemblyTable
+	replicateMemory   *pacer.Budget
+	stripeWindow      *pacer.Budget       // See computeStripeWindow.
+	lightStripeWindow *semaphore.Weighted // Lets a few saves that are not bulk pass a full stripeWindow.
+	assemblies        assemblyTable
 
 	fragmentMemory, forwardMemory *semaphore.Weighted
 
@@ -91,23 +92,24 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	}
 	linkMemory := computeLinkMemory(endpoint.Config(), node.Site, readMachineMemory())
 	s := &server{
-		endpoint:        endpoint,
-		node:            node,
-		location:        node.Site.Location(),
-		meta:            meta,
-		tracker:         tracker.New(),
-		mirrors:         semaphore.NewWeighted(maxConcurrentMirrors),
-		saveMemory:      semaphore.NewWeighted(2 * linkMemory),
-		cloneMemory:     semaphore.NewWeighted(cloneMemoryLimit),
-		siteStoreMemory: semaphore.NewWeighted(siteStoreMemoryLimit),
-		nodeStoreMemory: semaphore.NewWeighted(nodeStoreMemoryLimit),
-		replicateMemory: pacer.NewBudget(int(linkMemory * 3 / 4)), // Below that of fetches, which replication retains.
-		stragglerMemory: semaphore.NewWeighted(stragglerMemoryLimit),
-		rebuildMemory:   semaphore.NewWeighted(rebuildMemoryLimit),
-		stripeWindow:    pacer.NewBudget(computeStripeWindow(endpoint.Config(), node.Site, linkMemory)),
-		assemblies:      assemblyTable{memory: semaphore.NewWeighted(assemblyMemoryLimit)},
-		fragmentMemory:  semaphore.NewWeighted(fragmentMemoryLimit),
-		forwardMemory:   semaphore.NewWeighted(linkMemory),
+		endpoint:          endpoint,
+		node:              node,
+		location:          node.Site.Location(),
+		meta:              meta,
+		tracker:           tracker.New(),
+		mirrors:           semaphore.NewWeighted(maxConcurrentMirrors),
+		saveMemory:        semaphore.NewWeighted(2 * linkMemory),
+		cloneMemory:       semaphore.NewWeighted(cloneMemoryLimit),
+		siteStoreMemory:   semaphore.NewWeighted(siteStoreMemoryLimit),
+		nodeStoreMemory:   semaphore.NewWeighted(nodeStoreMemoryLimit),
+		replicateMemory:   pacer.NewBudget(int(linkMemory * 3 / 4)), // Below that of fetches, which replication retains.
+		stragglerMemory:   semaphore.NewWeighted(stragglerMemoryLimit),
+		rebuildMemory:     semaphore.NewWeighted(rebuildMemoryLimit),
+		lightStripeWindow: semaphore.NewWeighted(minStripeWindow),
+		stripeWindow:      pacer.NewBudget(computeStripeWindow(endpoint.Config(), node.Site, linkMemory)),
+		assemblies:        assemblyTable{memory: semaphore.NewWeighted(assemblyMemoryLimit)},
+		fragmentMemory:    semaphore.NewWeighted(fragmentMemoryLimit),
+		forwardMemory:     semaphore.NewWeighted(linkMemory),
 	}
 	s.network, err = newNetwork(endpoint, node)
 	if err != nil {

@@ -32,6 +32,7 @@ const (
 	TrafficClass_TRAFFIC_CLASS_PRESYNC_NORMAL TrafficClass = 2
 	TrafficClass_TRAFFIC_CLASS_PRESYNC_LOW    TrafficClass = 3
 	TrafficClass_TRAFFIC_CLASS_REPAIR         TrafficClass = 4
+	TrafficClass_TRAFFIC_CLASS_BULK_SAVE      TrafficClass = 5 // Only for the grants of saves with SaveStripeRequest.is_bulk.
 )
 
 // Enum value maps for TrafficClass.
@@ -42,6 +43,7 @@ var (
 		2: "TRAFFIC_CLASS_PRESYNC_NORMAL",
 		3: "TRAFFIC_CLASS_PRESYNC_LOW",
 		4: "TRAFFIC_CLASS_REPAIR",
+		5: "TRAFFIC_CLASS_BULK_SAVE",
 	}
 	TrafficClass_value = map[string]int32{
 		"TRAFFIC_CLASS_DEMAND":         0,
@@ -49,6 +51,7 @@ var (
 		"TRAFFIC_CLASS_PRESYNC_NORMAL": 2,
 		"TRAFFIC_CLASS_PRESYNC_LOW":    3,
 		"TRAFFIC_CLASS_REPAIR":         4,
+		"TRAFFIC_CLASS_BULK_SAVE":      5,
 	}
 )
 
@@ -2979,13 +2982,14 @@ const file_volume_proto_rawDesc = "" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x04 \x01(\x04R\tsentBytes\x12%\n" +
-	"\x0ereceived_bytes\x18\x05 \x01(\x04R\rreceivedBytes*\xa3\x01\n" +
+	"\x0ereceived_bytes\x18\x05 \x01(\x04R\rreceivedBytes*\xc0\x01\n" +
 	"\fTrafficClass\x12\x18\n" +
 	"\x14TRAFFIC_CLASS_DEMAND\x10\x00\x12\x1e\n" +
 	"\x1aTRAFFIC_CLASS_PRESYNC_HIGH\x10\x01\x12 \n" +
 	"\x1cTRAFFIC_CLASS_PRESYNC_NORMAL\x10\x02\x12\x1d\n" +
 	"\x19TRAFFIC_CLASS_PRESYNC_LOW\x10\x03\x12\x18\n" +
-	"\x14TRAFFIC_CLASS_REPAIR\x10\x04*\x86\x01\n" +
+	"\x14TRAFFIC_CLASS_REPAIR\x10\x04\x12\x1b\n" +
+	"\x17TRAFFIC_CLASS_BULK_SAVE\x10\x05*\x86\x01\n" +
 	"\vVolumeScope\x12\x17\n" +
 	"\x13VOLUME_SCOPE_GLOBAL\x10\x00\x12\x18\n" +
 	"\x14VOLUME_SCOPE_PRIMARY\x10\x01\x12\x16\n" +

@@ -36,6 +36,7 @@ var weightByClass = [...]float64{
 	pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_NORMAL: 4,
 	pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_LOW:    1,
 	pb.TrafficClass_TRAFFIC_CLASS_REPAIR:         0.5,
+	pb.TrafficClass_TRAFFIC_CLASS_BULK_SAVE:      64,
 }
 
 // Pacer admits transfers to one direction of one link, by start-time fair queueing
