@@ -8,9 +8,12 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -19,7 +22,10 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-const noLimit = "none"
+const (
+	noLimit          = "none"
+	purgeConcurrency = 32
+)
 
 func init() { registerCommand(newQuotaCommand) }
 
@@ -178,6 +184,10 @@ type purgeReport struct {
 type purger struct {
 	meta   *metaclient.Client
 	caller *pb.Credentials
+	// slots bounds the directories in progress, each of which may wait for a round trip to its owner.
+	slots *semaphore.Weighted
+
+	mutex  sync.Mutex
 	onPage func(versionCount int)
 	// unreachableError is the first failure to reach an owner. The directories of other owners are still purged.
 	unreachableError error
@@ -188,6 +198,8 @@ func (p *purger) purgeVersions(ctx context.Context, versions []*pb.Pin) error {
 		return nil
 	}
 	_, err := p.meta.Mutate(ctx, &pb.Mutation{Caller: p.caller, Operation: &pb.Mutation_PurgeVersions{PurgeVersions: &pb.PurgeVersions{Versions: versions}}})
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.onPage(len(versions))
 	if core.GetKind(err) == core.KindUnreachable {
 		p.unreachableError = cmp.Or(p.unreachableError, err)
@@ -206,11 +218,11 @@ func (p *purger) purgeTree(ctx context.Context, directory uint64) error {
 			return err
 		}
 		page := answer.GetRetained()
+		if err := p.purgeTrees(ctx, page.GetSubdirectories()); err != nil {
+			return err
+		}
 		versions := page.GetVersions()
 		for _, subdirectory := range page.GetSubdirectories() {
-			if err := p.purgeTree(ctx, subdirectory); err != nil {
-				return err
-			}
 			versions = append(versions, &pb.Pin{Inode: subdirectory})
 		}
 		if err := p.purgeVersions(ctx, versions); err != nil || len(page.GetCursor()) == 0 {
@@ -218,6 +230,22 @@ func (p *purger) purgeTree(ctx context.Context, directory uint64) error {
 		}
 		query.Cursor = page.GetCursor()
 	}
+}
+
+// purgeTrees purges a tree itself when no slot is free, because its caller may hold one.
+func (p *purger) purgeTrees(ctx context.Context, directories []uint64) (err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, directory := range directories {
+		if p.slots.TryAcquire(1) {
+			group.Go(func() error {
+				defer p.slots.Release(1)
+				return p.purgeTree(ctx, directory)
+			})
+		} else if err = p.purgeTree(ctx, directory); err != nil {
+			break
+		}
+	}
+	return cmp.Or(group.Wait(), err)
 }
 
 func runQuotaPurge(command *cobra.Command, client siteClient, path string) error {
@@ -237,7 +265,7 @@ func runQuotaPurge(command *cobra.Command, client siteClient, path string) error
 	progress := console.StartProgress(command, "Purging "+path)
 	defer progress.Stop()
 	var completedCount int64
-	p := purger{meta: client.meta, caller: caller.Encode(), onPage: func(versionCount int) {
+	p := purger{meta: client.meta, caller: caller.Encode(), slots: semaphore.NewWeighted(purgeConcurrency), onPage: func(versionCount int) {
 		completedCount += int64(versionCount)
 		progress.SetCompleted(completedCount, max(completedCount, int64(before.GetTree().GetRetained().GetFileCount())), "")
 	}}
