@@ -18,7 +18,8 @@ func init() { registerCommand(newStatusCommand) }
 
 type clusterStatusReport struct {
 	*monitor.Status
-	Alignment *monitor.Alignment `json:"alignment"`
+	Alignment *monitor.Alignment      `json:"alignment"`
+	Usage     *monitor.NamespaceUsage `json:"usage"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -41,6 +42,7 @@ func newStatusCommand() *cobra.Command {
 		var group sync.WaitGroup
 		group.Go(func() { report.Alignment = monitor.CollectAlignment(command.Context(), endpoint) })
 		report.Status = monitor.CollectStatus(command.Context(), endpoint)
+		report.Usage = monitor.CollectUsage(command.Context(), endpoint, report.Views)
 		group.Wait()
 		report.AddAlignmentProblems(report.Alignment)
 		hasAnswer := slices.ContainsFunc(report.Nodes, func(node monitor.NodeStatus) bool { return node.State != monitor.StateUnreachable })
@@ -63,6 +65,9 @@ func (r clusterStatusReport) printText(output io.Writer) {
 	for _, site := range r.Sites {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			site.Name, site.State, site.ClientCount, site.Stored, site.Cached, site.Available, site.Capacity, site.QueuedFileCount, site.UnstableRecordCount, site.FormatTimeUntilFull())
+	}
+	if r.Usage != nil {
+		fmt.Fprintf(output, "\n%s\n", r.Usage)
 	}
 	if alignment := r.Alignment; alignment == nil {
 		fmt.Fprintln(output, "\nUnprotected: unknown until a survey of the namespace completes.")

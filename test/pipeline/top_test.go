@@ -39,6 +39,10 @@ func TestChangesAndLoadNameTheirUserAndMachine(t *testing.T) {
 	versions := cluster.Run(t, "versions", cluster.GetPath("lon", "show/shot/frame"))
 	require.Regexp(t, fmt.Sprintf("version 2 .* saved at van by %d on %s\nversion 1 .* saved at lon by root on %[2]s\n", artistID, machine), versions)
 
+	var status struct{ Usage monitor.NamespaceUsage }
+	cluster.RunJSON(t, &status, "status")
+	require.Equal(t, []monitor.Usage{{FileCount: 4, Size: 6}, {FileCount: 2, Size: 7}}, []monitor.Usage{status.Usage.Current, status.Usage.Retained})
+
 	harness.WaitUntil(t, func() error {
 		artist.runScript(t, "head -c 200K /dev/urandom > show/shot/frame")
 		var load monitor.Load

@@ -71,23 +71,23 @@ func (l *Load) ListGroups() []LoadGroup {
 	return []LoadGroup{{"user", l.Users}, {"machine", l.Machines}, {"directory", l.Directories}}
 }
 
-// requestLoad returns nil unless a meta node of site answers as its leader.
-func requestLoad(ctx context.Context, endpoint *transport.Endpoint, site config.Site, request *pb.LoadRequest) *pb.SiteLoad {
+// requestLeaderStatus returns nil unless a meta node of site answers as its leader.
+func requestLeaderStatus(ctx context.Context, endpoint *transport.Endpoint, site config.Site, request *pb.MetaStatusRequest) *pb.MetaStatus {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	nodes := endpoint.Config().ListNodes(site.ID, config.RoleMeta)
-	answers := make(chan *pb.SiteLoad, len(nodes))
+	answers := make(chan *pb.MetaStatus, len(nodes))
 	for _, node := range nodes {
 		go func() {
 			var status *pb.MetaStatus
 			if connection, err := endpoint.GetConnection(node); err == nil {
-				status, _ = pb.NewMetaClient(connection).GetStatus(ctx, &pb.MetaStatusRequest{Load: request})
+				status, _ = pb.NewMetaClient(connection).GetStatus(ctx, request)
 			}
-			answers <- status.GetLoad()
+			answers <- status
 		}()
 	}
 	for range nodes {
-		if answer := <-answers; answer != nil {
+		if answer := <-answers; answer != nil && answer.GetNode() == answer.GetLeader() {
 			return answer
 		}
 	}
@@ -99,7 +99,9 @@ func CollectLoad(ctx context.Context, endpoint *transport.Endpoint, sites []conf
 	answers := make([]*pb.SiteLoad, len(sites))
 	var group sync.WaitGroup
 	for index, site := range sites {
-		group.Go(func() { answers[index] = requestLoad(ctx, endpoint, site, &pb.LoadRequest{Depth: depth}) })
+		group.Go(func() {
+			answers[index] = requestLeaderStatus(ctx, endpoint, site, &pb.MetaStatusRequest{Load: &pb.LoadRequest{Depth: depth}}).GetLoad()
+		})
 	}
 	group.Wait()
 	result, users, machines, directories := &Load{}, load.Ranking[NamedLoad]{}, load.Ranking[NamedLoad]{}, load.Ranking[NamedLoad]{}

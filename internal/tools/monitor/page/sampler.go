@@ -38,6 +38,7 @@ type sample struct {
 	*monitor.Status
 	LinkHistories []linkHistory
 	Load          *monitor.Load
+	Usage         *monitor.NamespaceUsage
 }
 
 // details cost a namespace survey and a lease, so they are collected only while someone views the page.
@@ -71,6 +72,7 @@ func (p *Page) collectSample(ctx context.Context, previous *sample) {
 		load = monitor.CollectLoad(ctx, p.endpoint, p.endpoint.Config().Sites, 0, monitor.DefaultLoadLimit)
 	})
 	next := newSample(previous, monitor.CollectStatus(ctx, p.endpoint))
+	next.Usage = monitor.CollectUsage(ctx, p.endpoint, next.Views)
 	group.Wait()
 	next.Load = load
 	p.sample.Store(next)

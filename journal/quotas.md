@@ -1,0 +1,81 @@
+# Quotas and totals
+
+One user overwrote a file of 20 MiB until its retained versions filled the site, and another show got ENOSPC. Nothing limited a tree, and
+`shotfs du` scanned: 41 s for a million files. A limit needs a tree's usage at every commit, so the totals came first.
+
+## Where the totals live
+
+| Option | Verdict |
+| --- | --- |
+| In records, written by each directory's owner | No. Every save would change the root, which one site owns |
+| A periodic scan | No. It is hours old at a billion files |
+| Deltas that a background task propagates | No. A planner's answer would depend on that task, so one site could overshoot, and replicas would need the task's progress in the log |
+| Derived by every site from the inodes | Chosen |
+
+The totals are a function of the stored inodes alone, so the order of concurrent records cannot matter. A command subtracts a file's charge when it
+first touches the inode, and adds it when it stores the inode. The sums go up a chain of cached directories at once, because a planner must not see
+where a batch ends. Only the writes wait for `FinishBatch`. A directory's move transfers one vector.
+
+Three cases nearly broke that:
+
+- **An import has many records, and so many moves.** Applying their net moves one by one can form a cycle that no state had. All moved trees are detached first, then attached.
+- **A deleted directory can expire before a file that was deleted from it.** A stored pointer to its parent would keep the charge in the tree, but a site
+  whose backfill runs after that expiry could not know the pointer. So such a file is charged to the root, and a purge keeps a directory until it is empty.
+- **A file's charge needs its extents.** Reading them at each change is linear in the versions of exactly the file that caused the incident. So the inode has a summary by location set,
+  unless it has only its embedded extent. The first rule stored it when a record of format 5 added a version. A snapshot can add extents without a version, and a replica with the inode
+  cached would then have stored other bytes than one without. Now any record of format 5 that touches the inode stores it.
+
+The backfill is a cursor over inode IDs: the totals count exactly the inodes at or below it, so concurrent changes need no special case. The cursor and the totals
+are in the range that a state copy carries, so a new, restored or rebuilt site gets a consistent pair.
+
+## Hard links
+
+Charging every name makes a change linear in the names, and counts a file twice at the root. Counting it once per tree needs the common ancestors of its names, which any directory move changes.
+So a quota charges the newest name. But `du` has always counted such a file in each tree that has a name, and must still. Each name therefore adds a hash of the inode to its
+directory, and the charged directory subtracts it once per name. The sum over a tree is zero unless a file has names inside and outside, and only then does `du` scan.
+
+## Enforcement
+
+The owner checks the planned effects, not the request. That covered revert, exchange and staged trees with no code of their own. It refuses only growth, so removal needs no exception.
+
+| Overshoot, 24 writers at six sites, limit 400 files | Runs |
+| --- | --- |
+| One owner | 400, 400, 400 |
+| Six owners, at 56 to 70 files a second | 404, 404, 404 |
+| Six owners in two groups that are cut off | 806 |
+
+Shares of the room per site would bound the last row. They were not built: a cut-off site could then fill its share while the tree is nearly empty, and renders must go on during a cut.
+In these runs nine refusals in ten came at the close, because 24 writers took the last room within one second. A writer that is alone gets it at the write.
+
+Only an owner expires a version, so during a cut the other sites would charge a cut-off site's versions for ever. Their leaders sum the due entries of unreachable
+owners into a local value, which the planner subtracts. It is dropped when the owner returns, so the charge can be too high while its expiries are imported.
+
+A first purge went through one directory at a time, with a round trip to each owner: 39 s for 19,384 entries in 184 directories. It now has 32 in progress.
+The backfill and the purge also recalled every delegation with each command, as any mutation does that `delegation/keys.go` does not list. That was found by reading.
+
+## Cost
+
+The target was 5% of the commit rate and of the catch-up. **One replica alone misses it.** These are three alternating runs of 100,000 records on 3 busy cores, before
+and after fa06396, which also adds an author to each record and inode. They are in CPU µs per record, and then the median rate.
+
+| Benchmark | Directories | Before | After | Records/s |
+| --- | --- | --- | --- | --- |
+| `BenchmarkApplyCommits` | The root | 60, 63, 69 | 69, 73, 81 | 33,600 to 30,200 |
+| | 1,000 at depth 5 | 84, 86, 92 | 82, 94, 101 | 26,000 to 23,300 |
+| `BenchmarkApplyImports` | The root | 31, 32, 35 | 35, 36, 37 | 82,300 to 71,900 |
+| | 1,000 at depth 5 | 40, 40, 47 | 46, 47, 50 | 60,800 to 53,300 |
+
+In a profile with 1,000 directories the totals take 2.5 µs of the apply goroutine's 23: 1.4 for the sums, 0.8 for encoding and buffering the directories, and 0.3 for the file's summary.
+The guess was that many directories would be the costly case, since a batch then shares few writes. The root alone costs as much, which suggests that the author is
+a large part. The two were not measured apart. A number per machine in place of its name would shrink that.
+
+## Load
+
+The leader sees every change but no read, and volumes see bytes but no user. So clients count, and report with the lease renewals that they send anyway: at most 16 sources each,
+and nothing while idle. The leader keeps only the latest report of each lease, and ranks them when asked.
+
+## A fair share of a link: not built
+
+The pacer sees only a chunk's ID and class. Sixteen bits of the ID could name the show on every path with no change of messages, but an ID is the permission
+to read its chunk, and would be easier to guess. A field is the right way. It must also order the queues ahead of the pacer (`saveMemory`, `stripeWindow`, the upload shares and the fetcher's memory),
+or a burst fills those first.
