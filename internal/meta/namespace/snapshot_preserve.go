@@ -80,7 +80,7 @@ func (v *View) listAllPreservedExtents(node *inode) []extent {
 	return v.listSupersededExtents(node, preservedExtentBit, math.MaxUint64-1)
 }
 
-// listChangedStates returns the inodes whose state effect changes. node is the inode of effect, or nil if the record creates it.
+// listChangedStates returns the inodes whose state effect changes. For a change of names, node is the inode of effect, or nil if the record creates it.
 func listChangedStates(effect *pb.Effect, node *inode) (ids []uint64) {
 	var link *pb.Link
 	switch change := effect.GetChange().(type) {
@@ -116,14 +116,24 @@ func (p *planner) planPreservation() {
 		}
 	}
 	var changedIDs []uint64
+	isCreated := map[uint64]bool{} // Looking for such an inode would search every level of the database.
 	for _, effect := range p.record.Effects {
-		changedIDs = append(changedIDs, listChangedStates(effect, p.findChangedInode(effect))...)
+		var node *inode
+		if effect.GetCreate() != nil {
+			isCreated[effect.Inode] = true
+		} else if !isCreated[effect.Inode] && (effect.GetAddLink() != nil || effect.GetRemoveLink() != nil) {
+			node = p.findInode(effect.Inode)
+		}
+		changedIDs = append(changedIDs, listChangedStates(effect, node)...)
 		if link := effect.GetRemoveLink(); link != nil {
 			preserveIfShown(&pb.PreservedId{Inode: effect.Inode, Sequence: sequence, Link: link}, p.loadDirectory(link.Parent), p.readEntryRange(link, epoch))
 		}
 	}
 	slices.Sort(changedIDs)
 	for _, id := range slices.Compact(changedIDs) {
+		if isCreated[id] {
+			continue
+		}
 		if node := p.findInode(id); node.isLinked() {
 			preserveIfShown(&pb.PreservedId{Inode: id, Sequence: sequence}, node, epochRange{node.SnapshotEpoch, epoch})
 		}
@@ -131,14 +141,6 @@ func (p *planner) planPreservation() {
 	if len(changedIDs) > 0 {
 		p.record.Effects = append(effects, p.record.Effects...)
 	}
-}
-
-// findChangedInode returns the inode of a change of names, and otherwise nil.
-func (p *planner) findChangedInode(effect *pb.Effect) *inode {
-	if effect.GetAddLink() == nil && effect.GetRemoveLink() == nil {
-		return nil
-	}
-	return p.findInode(effect.Inode)
 }
 
 // advanceEpochs follows the application of effect to node.
