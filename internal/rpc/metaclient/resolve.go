@@ -123,6 +123,9 @@ func NewResolveQuery(start core.InodeID, names []string) (*pb.Query, error) {
 }
 
 func newNotFoundError(absolutePath string) error {
+	if core.IsSnapshotsName(path.Base(absolutePath)) {
+		return core.Errorf(core.KindNotFound, "%q does not exist in the present tree; only cp, export, verify and restore can read a snapshot below it", absolutePath)
+	}
 	return core.Errorf(core.KindNotFound, "%q does not exist", absolutePath)
 }
 
