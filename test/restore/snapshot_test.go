@@ -101,11 +101,9 @@ func checkSnapshotContent(w workspace) {
 	w.runScript(createShotScript)
 	w.Run(w.t, "owner", w.getPath("shot/frames"), "van")
 	require.NoError(w.t, syscall.Setxattr(w.getPath("shot/private"), "user.status", []byte("approved"), 0))
-	van := w.switchSite("van")
+	van, mum := w.switchSite("van"), w.switchSite("mum")
 	van.runScript("echo van > shot/frames/3.exr")
 	expected := van.readSubtree("shot")
-	mum := w
-	mum.site = "mum"
 	mum.changeSnapshot("create", "shot", "v1")
 
 	w.switchSite("lon").runScript(changeShotScript)
