@@ -1,8 +1,9 @@
 package fsclient
 
 import (
-	"os"
+	"cmp"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/test/harness"
 	"github.com/tallowmere/shotfs/test/inprocess"
 )
 
@@ -22,48 +24,64 @@ func TestFinalPathOfATemporaryName(t *testing.T) {
 	}
 }
 
-// countPushedChunks returns the number of chunks that the volumes of site have from pushes.
-func (f *fixture) countPushedChunks(site string) (count int) {
-	for _, name := range []string{site + "-volume-1", site + "-volume-2"} {
-		markers, _ := os.ReadDir(filepath.Join(f.GetNode(name).DataDirectory, "pushed")) // The first push creates it.
-		count += len(markers)
+// listPushMarkers returns a path for each chunk that a volume has from a push.
+func (f *fixture) listPushMarkers() (paths []string) {
+	for _, site := range f.Config().Sites {
+		for _, node := range site.Nodes {
+			matches, _ := filepath.Glob(filepath.Join(node.DataDirectory, "pushed", "*")) // The pattern is valid.
+			paths = append(paths, matches...)
+		}
 	}
-	return count
+	return paths
+}
+
+// repeatUntil calls attempt until condition holds soon after it. A volume that has just started, or looks silent on a busy machine, misses a push or a discard.
+func repeatUntil(t *testing.T, description string, attempt func(), condition func() bool) {
+	const attemptCount, attemptTimeout = 20, 3 * time.Second
+	for range attemptCount {
+		attempt()
+		for deadline := time.Now().Add(attemptTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			if condition() {
+				return
+			}
+		}
+	}
+	require.Fail(t, "no attempt has succeeded", description)
 }
 
 func TestOpenFileIsPushedAndFreed(t *testing.T) {
 	t.Parallel()
 	f := &fixture{Cluster: inprocess.StartCluster(t, 1, "lon", "van", "mum")}
 	f.applyPolicy(t, `rules: [{match: "/*.exr", place_on: [van, mum]}]`)
-	writer, data := f.connectClient(t, "lon", t.TempDir()), coretest.GenerateData(2*core.MaxChunkSize)
-	countChunks := func() int { return f.countPushedChunks("van") + f.countPushedChunks("mum") }
-	waitForNoChunks := func(description string) {
-		require.Eventually(t, func() bool { return countChunks() == 0 }, time.Minute, 10*time.Millisecond, description)
-	}
-	// rewriteUntilPushed tolerates a declined push, as from a volume that has only just started.
-	rewriteUntilPushed := func(file *File) {
-		for attempt := 0; countChunks() == 0; attempt++ {
-			require.Less(t, attempt, 30, "no chunk was pushed")
-			require.NoError(t, file.WriteAt(t.Context(), coretest.GenerateData(len(data)), 0))
-			for deadline := time.Now().Add(2 * time.Second); countChunks() == 0 && time.Now().Before(deadline); {
-				time.Sleep(10 * time.Millisecond)
-			}
-		}
-	}
-
+	writer := f.connectClient(t, "lon", t.TempDir())
 	file := writer.openFile("a.exr.tmp", OpenOptions{Write: true})
-	rewriteUntilPushed(file)
-	require.NoError(t, file.Truncate(t.Context(), 0))
-	waitForNoChunks("the discard of the truncated chunk")
+	var data []byte
+	var markerPath string
+	isFreed := func() bool { return !slices.Contains(f.listPushMarkers(), markerPath) }
+	writeUntilPushed := func() {
+		var earlierPaths []string
+		repeatUntil(t, "the push of the second chunk", func() {
+			data, earlierPaths = coretest.GenerateData(2*core.MaxChunkSize), f.listPushMarkers()
+			require.NoError(t, file.WriteAt(t.Context(), data, 0))
+		}, func() bool {
+			added := slices.DeleteFunc(f.listPushMarkers(), func(path string) bool { return slices.Contains(earlierPaths, path) })
+			markerPath = cmp.Or(added...)
+			return markerPath != ""
+		})
+	}
+	repeatUntil(t, "the discard of a truncated chunk", func() {
+		writeUntilPushed()
+		require.NoError(t, file.Truncate(t.Context(), 0))
+	}, isFreed)
 
-	rewriteUntilPushed(file)
-	require.NoError(t, file.WriteAt(t.Context(), data, 0))
+	writeUntilPushed()
 	require.NoError(t, file.Close(t.Context()))
 	require.NoError(t, writer.renameFile("a.exr.tmp", "a.exr"))
-	waitForNoChunks("the instances")
 	for _, site := range []string{"van", "mum"} {
 		reader := f.connectClient(t, site, t.TempDir())
-		require.NoError(t, reader.meta.Sync(t.Context(), core.RootInode))
+		harness.WaitUntil(t, func() error { return reader.meta.Sync(t.Context(), core.RootInode) })
 		reader.requireContent("a.exr", data)
 	}
+	writer.expireLease() // If the marker is that of a rewritten chunk, the end of the lease frees it.
+	require.Eventually(t, isFreed, 2*time.Minute, 10*time.Millisecond)
 }

@@ -1,8 +1,8 @@
 package volume
 
 import (
-	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,27 +44,29 @@ func (c *testCluster) isDistributing(chunk testChunk) bool {
 	return false
 }
 
-// pushChunk repeats request with new chunks until one reaches targets, since a busy machine can make any volume look silent.
-func (c *testCluster) pushChunk(request volumeclient.SaveRequest, targets ...core.Location) (chunk testChunk) {
-	for attempt := 0; attempt == 0 || slices.ContainsFunc(targets, func(site core.Location) bool { return !c.isPushed(site, chunk) }); attempt++ {
-		require.Less(c.t, attempt, 20, "no push has arrived")
+// pushChunk repeats request with new chunks until one reaches target by a push alone, since a busy machine can make any volume look silent.
+func (c *testCluster) pushChunk(request volumeclient.SaveRequest, target core.Location) (chunk testChunk) {
+	request.Lease, request.Preferred, request.Allowed, request.Push = testLease, core.NewLocationSet(mtl), core.NewLocationSet(lon, mtl, target), newPushOrder(target)
+	for deadline := time.Now().Add(time.Minute); ; {
+		require.True(c.t, time.Now().Before(deadline), "no push has arrived")
 		c.waitForHeartbeats()
 		chunk = newTestChunk(codedSize)
-		request.Chunk, request.Data, request.Lease, request.Preferred = chunk.Chunk, chunk.data, testLease, core.NewLocationSet(mtl)
-		request.Push, request.Allowed = newPushOrder(targets...), core.NewLocationSet(targets...).With(lon).With(mtl)
+		var abandoned core.LocationSet
+		request.Chunk, request.Data, request.OnAbandonedCopies = chunk.Chunk, chunk.data, func(locations core.LocationSet) { abandoned = locations }
 		locations, err := c.clients[lon].Save(c.t.Context(), request)
 		require.NoError(c.t, err)
 		chunk.Locations = uint64(locations)
 		c.waitUntil("the end of the push", func() bool { return !c.isDistributing(chunk) })
+		if c.isPushed(target, chunk) && !(locations | abandoned).Contains(target) {
+			return chunk
+		}
 	}
-	return chunk
 }
 
 func TestPushedChunkCrossesToItsSiteOnce(t *testing.T) {
 	c := startCodedCluster(t, 3, 6)
 	for _, request := range []volumeclient.SaveRequest{{MayReplaceID: true}, {}, {SiteOnly: true}} {
 		chunk := c.pushChunk(request, van)
-		require.False(t, core.GetLocations(chunk.Chunk).Contains(van))
 		require.Empty(t, c.listHolders(van, chunk), "a pushed chunk is no instance")
 		primary := c.getPrimary(van, chunk)
 		receivedBytes := c.countReceivedBytes(van)

@@ -127,7 +127,18 @@ func (i *Inbox) BeginArrival(arrival Arrival, pendingLimit int64) (end func()) {
 		end()
 		return nil
 	}
+	if !i.hasEntry(added) { // Its removal may have preceded the marker.
+		i.removeMarker(arrival.ID)
+		end()
+		return nil
+	}
 	return end
+}
+
+func (i *Inbox) hasEntry(expected *entry) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.entryByID[expected.ID] == expected
 }
 
 func (i *Inbox) addEntry(added *entry, pendingLimit int64) bool {
