@@ -14,12 +14,14 @@ import (
 const (
 	capacityMaxAge  = 10 * time.Second
 	statfsBlockSize = 4096
+	// quotaAbsenceMaxAge is less than a `quota set` needs from its commit to its exit.
+	quotaAbsenceMaxAge = 5 * time.Millisecond
 )
 
 // capacityCache keeps statfs, which some programs call for every file, away from the volumes.
 type capacityCache struct {
 	mutex                      sync.Mutex
-	updateTime                 time.Time
+	updateTime, quotaQueryTime time.Time
 	totalBytes, availableBytes uint64
 }
 
@@ -29,10 +31,22 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		return fuse.OK // fanotify_mark needs no figures, and a write waits for it.
 	}
 	*out = fs.getSiteCapacity()
-	if n := fs.getNode(header.NodeId); n != nil {
+	if n := fs.getNode(header.NodeId); n != nil && fs.needsQuotaQuery() {
 		applyQuotas(out, fs.client.ListLimitedTrees(fs.ctx, n.inode))
 	}
 	return fuse.OK
+}
+
+// needsQuotaQuery spares a burst of calls their barriers while the cluster has no quota. Only a barrier tells of the first.
+func (fs *fileSystem) needsQuotaQuery() bool {
+	capacity := &fs.capacity
+	capacity.mutex.Lock()
+	defer capacity.mutex.Unlock()
+	if !fs.client.Meta().HasQuotas() && time.Since(capacity.quotaQueryTime) < quotaAbsenceMaxAge {
+		return false
+	}
+	capacity.quotaQueryTime = time.Now()
+	return true
 }
 
 // applyQuotas reports, for bytes and for files, the limit that has the least room. No more is available than the site has.
