@@ -36,7 +36,7 @@ the peer returned. With a catch-up of 14 to 19 s, the longest call took:
 | From those before the first that echoes a time after the return | 6.9 s, 18.6 s |
 | From that first fresh heartbeat too, and also ending the wait that follows a response | 1.4 s, twice |
 
-The price is an error where a call used to wait and succeed. Saves in the returning site's own directories need only that
+The price is an error where a call used to wait and succeed; [catch-up.md](catch-up.md) has since reduced it. Saves in the returning site's own directories need only that
 the peer catches up with it.
 
 ## Killed callers

@@ -91,11 +91,13 @@ func TestVersionsWrittenDuringAnExclusionAreDeleted(t *testing.T) {
 	s.runFor(collectionDuration)
 	require.Equal(t, []int{2, 0, 2}, []int{s.countCopies(before), s.countCopies(deleted), s.countCopies(pinned)})
 
-	s.mum.pinned = nil
-	s.lon.replaceLeader()()
+	s.lon.replaceLeader()() // The new leader has no report of van.
 	deleted = s.lon.overwriteFile("frame", s.van)
 	s.runFor(collectionDuration)
-	require.Equal(t, []int{2, 0, 0}, []int{s.countCopies(before), s.countCopies(deleted), s.countCopies(pinned)})
+	require.Equal(t, []int{2, 0, 2}, []int{s.countCopies(before), s.countCopies(deleted), s.countCopies(pinned)})
+	s.mum.pinned = nil
+	s.runFor(collectionDuration)
+	require.Zero(t, s.countCopies(pinned))
 
 	heal()
 	s.runFor(collectionDuration)

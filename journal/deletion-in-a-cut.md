@@ -1,0 +1,110 @@
+# Deletion while a site is cut off
+
+## Problem
+
+A chunk was deleted only once every site had applied its release and reported its pins. So one cut-off site stopped deletion everywhere, and after `repair_delay` the others
+copied a third of all data until 2% of their space was left. At the peak rate five sites would fill in 17 to 31 hours (computed).
+
+The cut-off site needs no chunk that it has never heard of. But its last report is only a lower bound of what it has imported: a one-way link, or a relay, can keep feeding it.
+And when it returns, it replays every intermediate state, in which a file's current version may be one that has long been deleted.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Delete after a timeout, beyond the site's last report | Wrong: the report is a lower bound |
+| All connected sites agree on an upper bound, and stop sending and relaying records beyond it | Needs a round among five sites that survives elections, restores and a second cut. It still leaves the replay of intermediate states |
+| That, and the returning site copies a peer's state | It serves nothing during the copy, loses its leases, and stays down if the link fails again. A state of 320 GB takes 43 minutes at 1 Gbit/s (computed) |
+| That, and it ingests the net change in one step | The best behavior, and not built. [catch-up.md](catch-up.md) says what it needs |
+| The returning site serves nothing until it has caught up | A second cut would leave it unable to serve even its own files |
+| The bound is a record in the writer's own stream, and the returning site refuses only the versions behind it | Chosen |
+
+## Design
+
+A site that has not reached a peer for 45 s emits a record that *excludes* it, and another once they are connected again. The word *fence* already had three meanings.
+A stream is imported in order, so the excluded site learns of the exclusion before it learns of any version behind it, by whatever route. No agreement between sites is needed, and no
+safety depends on a timeout. `internal/meta/namespace/exclusion.go` has the two rules.
+
+- An inode notes, for each excluded site, the first version that its owner added during the exclusion. That costs about 15 bytes in the files that were written in a cut.
+- A garbage entry notes the sites that it need not wait for. It gets them only if the site that added the chunk also releases it, within the same exclusion.
+- A second cursor over the garbage queue collects those entries, by the reports of the sites that are present.
+- One check of every answer to a client refuses the hidden versions. Placement and the other internal readers still see them, and retry what fails.
+
+Each of these cases came from looking for a way to break it:
+
+| Case | Rule |
+| --- | --- |
+| The excluded site's client wrote the version, just before the exclusion ended. It holds the chunks without a lookup | The version ends the file's excluded range for that site |
+| Its meta nodes are down, but its volumes take off-site copies. It would refuse a file that it holds | Likewise |
+| A pushed append has only its suffix, and the fetched record before it lacks inline bytes that were deleted. The live tail would be lost there | Inline bytes always wait for every site. So manifests are never hidden either |
+| An isolated site deletes a chunk from the bucket and is then lost, with the only record of the release | A second site must have applied the release |
+| A second site is cut off later, and has seen a version that the first has not | Ranges are by site |
+| A new site copies a state from inside an exclusion, and is not excluded itself | It first applies what the peers had when they listed it as a member |
+| A snapshot shows a version that has expired | Its preserved extents count as hidden too |
+
+## The price
+
+A returning site cannot read the files that were written elsewhere during its exclusion until it has caught up, even if `keep_versions` is so long that nothing was released. It used to show their intermediate versions.
+Lookups wait for 7 s, which covers about 500,000 records (computed). If the excluding site is cut off before its ending record has left it, those files stay unreadable there until it returns or is retired.
+
+A finer rule is possible, and not built: peers announce the latest birth of any chunk that was deleted, and later versions are shown at once. Dropped copies would defeat it, because they are deleted within seconds of a save.
+
+## Proof
+
+`TestExclusionSeeds` adds cuts that outlast an exclusion timeout of 1.5 to 8 s to the usual faults: isolation, either direction alone, input through one relay, two sites together or apart, and halves.
+A third of the seeds use offline mode and a quarter the bucket's fences; chunks are in the bucket in all. Fetches deliver few records at a time, and after *every* import at an excluded site,
+each version that a client could open must have every listed copy.
+
+Seeds 1 to 600 and 10,001 to 10,450 ran. They changed exclusions 25,000 times, and the checks met 13,600 references to a deleted copy, all of them hidden. All pass but 10,038, in which the chunk in question was never deleted.
+There a site in offline mode adds a new site, and a peer imports a record whose second copy it cannot see. By the trace, that copy is at the new site, whose addition follows the record. That cause was not confirmed, and is not fixed.
+Seed numbers hold for one build only. Snapshots are covered by one scenario, not by these seeds.
+
+| Deliberate break | Seeds of 20 that fail | Scenario tests that fail |
+| --- | --- | --- |
+| No version is hidden | 13 | 3 |
+| Chunks from before the exclusion are deleted too | 13 | 3 |
+| One excluded site suffices where two are absent | 5 | 1 |
+| A file's range outlasts its exclusion | 1 | 0 |
+| The pins of the present sites are ignored | 1 | 0; one has since been extended to that case |
+| A site is excluded from what its client wrote | 0 | 1 |
+| No second site is required in the collection | 0 | 0: an isolated site also begins no exclusion, so this check is a second guard |
+
+On real processes, `TestVersionsWrittenDuringACutAreDeletedAndNeverShown` fails if the meta nodes do not check their answers.
+
+Failures on the way, none of them a deleted chunk that a client could see:
+
+- A first workload started all faults together. Few chunks were deleted before a cut healed, and only 3 of 20 seeds noticed that nothing was hidden. Long cuts now begin before the other faults.
+- The new check read a closed database at the end of one run.
+- In 4 of 600 seeds the check of offline mode's second copies reported a hidden version. It now applies to every version that a client could open.
+- In one, a restored site could not drain its backlog: the file that had lost its bytes had a hard link in another site's directory, so the modeled administrator could not remove it. It now saves the file again, as the manual says.
+
+## Measured
+
+Three sites of real processes on 4 busy cores, one run each. One site overwrote 300 files of 70 KB at 50 a second, with `keep_versions: 10s`. The figures are the bytes stored at the writing site.
+
+| Seconds since the cut | 0 | 24 | 48 | 60 | 73 | 97 | 8 s after the heal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, MiB | 158 | 295 | 465 | 550 | 636 | 806 | 154 |
+| After, MiB | 148 | 295 | 466 | 552 | 592 | 595 | 150 |
+
+Growth stops after the 45 s, the 6 s for which a version is current, and its retention. No save failed, and `fsck` found nothing afterwards.
+
+## Repair
+
+While a location is silent, a site takes copies that no rule asks for only until it is 75% full. The rest is about a day of peak saves at the documented size. After a retirement the repair uses all the space, as before.
+
+| Other reserve | Why not |
+| --- | --- |
+| A day at the measured write rate | The rate at night says nothing of the next day's, one burst would stop all repair, and repair's own writes count |
+| A fraction of the capacity | On a disk that is shared with other data, a nearly empty site would never repair. So it is a third of the stored bytes |
+
+The reserve is tested with simulated volumes only.
+
+The time until a site is full extrapolates its net growth of 30 minutes. Volumes that join or fall silent do not count as growth. In the run above it read 15 to 18 hours while the site grew; 7.1 MiB/s into 348 GiB is 14.
+
+## Due expiries of the cut-off owner
+
+The expiry queue is ordered by time, across owners, and each leader read all due entries twice a second. Now one scan reads the last minute, and under a backlog only what is new, with the whole minute every 30 s.
+A second scan reads what is older, at 512 entries a second until it finds one of its own. An index by owner would have to be rewritten at each change of owner and each retirement.
+
+With about 60,000 versions of the cut-off owner coming due at 2,500 a second, each other leader used 0.23 to 0.24 cores before and 0.09 after, one run each. The owner's own leader used 0.05.
