@@ -75,5 +75,5 @@ The history checker's clients each stage a tree every 4 s, abandon a quarter of 
 | `du`, their 19,800 files | 1.2 per entry | 13.2, 12.3 s | 6.3, 5.6 s | 13.4, 12.5 s; CPU 6.2, 5.6 s |
 
 A LOOKUP reads the caller's registers so that a following OPEN may skip its barrier. The trial checked the delegation again at the OPEN instead. Its gain was within the noise, so it was dropped.
-`ls -l` costs 100 µs per request, less than the 140 µs per request of `tar` in a staged tree, so only fewer requests would help it.
+`ls -l` costs 100 µs per request, and `tar` in a staged tree without uploads 92, so mainly fewer requests would help it.
 `du` costs 480 µs per request. The likely cause is a barrier per file, since the delegations for a directory of 18 files arrive after its scan.

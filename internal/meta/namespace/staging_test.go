@@ -145,3 +145,35 @@ func TestStagingNeedsClusterVersion5(t *testing.T) {
 	c := newTestClusterAt(t, core.ClusterVersion4)
 	c.lon.requireRefusal(core.KindUnsupported, &pb.CreateEntries{Inodes: []*pb.CreateInode{c.lon.newMkdir("/d")}})
 }
+
+func TestSnapshotShowsOnlyPublishedTrees(t *testing.T) {
+	c := newTestCluster(t)
+	c.lon.makeDirectories("/parent")
+	c.replicateAll()
+	published, abandoned := c.van.startTree("/parent/published"), c.van.startTree("/parent/abandoned")
+	c.van.fillTree(published.Tree)
+	c.van.fillTree(abandoned.Tree)
+	c.replicateAll()
+	before := c.lon.createSnapshot("/parent", "before")
+	c.replicateAll()
+	c.van.requireSuccess(published)
+	c.van.requireSuccess(abandoned.Tree)
+	c.replicateAll()
+	after := c.lon.createSnapshot("/parent", "after")
+	c.replicateAll()
+	for _, root := range []uint64{published.Tree.Inode, abandoned.Tree.Inode, published.Tree.Inode, abandoned.Tree.Inode} {
+		for _, removal := range mustGet(c.van.newView().ListLeafRemovals(core.InodeID(root), 10)) {
+			c.van.requireSuccess(removal)
+		}
+	}
+	c.van.requireSuccess(abandoned.Tree)
+	c.requireConvergence()
+	for name, snapshot := range map[string]*pb.Snapshot{"published": before, "abandoned": after} {
+		_, err := mustGet(c.mum.newView().OpenSnapshot(snapshot.Id)).Lookup(core.InodeID(snapshot.Directory), []byte(name), false)
+		require.True(t, core.IsNotFound(err), "%s: %v", name, err)
+	}
+	require.NotNil(t, c.mum.lookUpInSnapshot(after, "published", "d", "g"))
+	c.expireEverything()
+	c.requireConvergence()
+	require.NotNil(t, c.mum.lookUpInSnapshot(after, "published", "f"))
+}
