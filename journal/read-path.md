@@ -59,11 +59,11 @@ These ran on four shared cores, with 11 volumes per site.
 | --- | --- | --- |
 | 24 mounts read one held file of 32 MiB: seconds | 2.9 to 3.4 | 2.9 to 3.3 |
 | Bytes that volumes read, per byte of the file | 4.0 | 7.2 to 8.6 |
-| The same, as the first read of new mounts and volumes: seconds | 7.9; 3.9; 3.4; 3.5; 3.9 | 15.7; 22.6; 23.0; then seven runs of 4 to 5 |
-| Its bytes per byte | 4.0 to 4.1 | 12 to 20 |
+| The same, as the first read of new mounts and volumes: seconds | 7.9; 3.9; then five runs of 3.4 to 3.9 | 15.7; 22.6; 23.0; then nine runs of 4 to 5 |
+| Its bytes per byte | 4.0 to 4.1 | 11 to 20 |
 | `bench textures --mounts 12 --tiles 20`, 3,000 readers: WAN bytes per byte | 1.000 | 1.023; 1.000; 1.004 |
 
-The three slow first reads were consecutive, did not recur under goroutine dumps, and are not explained. A new mount makes twice the handshakes for a hot chunk, because it
+The three slow first reads were consecutive, did not recur under goroutine dumps or beside busy loops, and are not explained. A new mount makes twice the handshakes for a hot chunk, because it
 opens a read stream before it is sent to `ReadChunk`. Referrals on the stream would remove that. The repeated WAN bytes were not traced.
 
 ## What stands in the way
