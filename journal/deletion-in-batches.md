@@ -1,0 +1,28 @@
+# Deletion at the peak rate
+
+At the peak a site releases 2,667 chunks a second. Each of 110 consumers read the whole queue on the leader, each volume looked up every ID in the goroutine that commits saves,
+and the bucket got one request per object.
+
+## Deletions still reach every volume
+
+The plan was to send each only to its group's holders. But a released chunk must also leave the caches, and any volume can cache a hot chunk. No sweep can remove it later,
+because a cached chunk that the namespace does not know may belong to a commit that has not arrived. Fragments are also on spares and on the holders of earlier
+configurations. A miss would leave bytes that a later residency rule cannot find, and [that rule now relies on the queue](unchecked-copies.md).
+
+The broadcast is 2,667 IDs of 20 bytes a second to each volume, 6 MB/s from the leader, computed. So only its costs were removed.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The consumers share the last 65,536 entries of the queue | 110 reads of each entry | One, unless a consumer is further behind |
+| A volume looks up the IDs on the caller's goroutine. Save p99 in `BenchmarkSavesDuringDeletions`, with deletions | 7.6, 7.7, 7.5 ms | 8.8, 9.0, 7.2 ms |
+| The same without deletions | 3.0, 2.5, 2.2 ms | 6.2, 2.3, 2.3 ms |
+| Multi-object delete. Objects a second in `BenchmarkDeleteObjects` | 625, 626, 627 | 2,512, 2,531, 2,543 |
+
+These are three alternating runs on an idle 32-core machine.
+
+**The lookups were not the cost.** We expected the second change to lower the saves' latency, and it did not. The 5 ms that deletions add remain. We take them for the sync of the
+index and the holes, which every holder needs. They are small beside a close's two round trips. A volume without any of a batch's chunks now commits nothing.
+Syncing the index outside the committer was rejected: after a crash, replay would take a new copy of a deleted key for a replacement, and stop before acknowledged records.
+
+**The bucket** in that benchmark is a local server that takes 100 ms per request and 2 ms per key, which is a guess. The six sites share the peak's objects. The library drops some
+errors of single keys, so a key counts as deleted only if the response lists it, and the others go one by one. A versioned bucket still needs a listing for each key.

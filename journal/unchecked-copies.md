@@ -1,0 +1,24 @@
+# A residency rule does not wait for a sweep of all copies
+
+`enforced` waited for a sweep of every store that had started after the rule: 15 to 30 hours at the studio's size. That sweep deletes the copies that the namespace does not list.
+
+| Option | Result |
+| --- | --- |
+| Send the volumes the IDs of the matching files | It misses the chunks of killed writers and failed saves, which no file names. That would weaken the promise |
+| Sweep only the IDs since the last sweep | A move or a later replication stores an old ID |
+| **A list of the copies that the namespace has not declared needed** | Each copy is checked once after it is stored, and the list stays as short as the writes in progress |
+
+A copy that was needed once leaves through the deletion queue, for which the rule already waits. Three cases break that, and each has its answer.
+
+| Case | Answer |
+| --- | --- |
+| The copy is deleted and stored again during its check | A mark has the store's count of changes, and only a later check clears it |
+| A drop spares a copy with a newer stamp, which placement then never lists | A deletion whose condition fails marks the copy again |
+| The disk or the namespace is rolled back, or the store is from before the list | The leader requires one sweep of that whole store, which also marks each undecided copy |
+
+The old condition still suffices, so the new one can only shorten the wait. It costs the meta nodes one read per stored fragment, about 9,000 a second at a site's
+peak, of recent keys. A disk that is restored to a snapshot from after the leader's last poll can keep the deletions of that interval undone until its next sweep.
+
+A rule that excludes the bucket still waits for a listing of all its chunks.
+
+@RESIDENCY@
