@@ -49,8 +49,8 @@ func (s *server) repeatPassOnChange(ctx context.Context, task string, movesCopie
 		if movesCopies && s.disk.store.HasGroupIndex() && (err != nil || s.moveCount.Load() != moveCount) {
 			duration = min(duration, maxResumptionPause)
 		}
-		if movesCopies && err == nil {
-			// Time that the pass spent waiting for other volumes is no cost, and a surplus copy may arrive during the pause.
+		if isFirst := schedule.nextTime.IsZero(); movesCopies && err == nil || isFirst {
+			// Time that the pass spent waiting for other volumes, or for a site that is starting, is no cost. A surplus copy may arrive during the pause.
 			duration = min(duration, time.Duration(s.disk.store.GetUsage().ChunkCount)*(time.Second/balancedScanRate))
 		}
 		schedule.recordPass(fingerprint, duration, s.moveCount.Load() != moveCount, err)
