@@ -35,9 +35,14 @@ A holder skips a set that an earlier holder has too, so one volume visits it and
 | Copies per volume | Migration | Pass in a balanced site | From the start to the complete refill |
 | --- | --- | --- | --- |
 | 500,000, on a disk, three shared cores | 13.5 s | 0.06 s | 29 s |
-@BIG@
+| 33 million, on tmpfs, three busy cores | 18.5 minutes | 0.14 s | 35 s, the mean of two |
+
+For the second row only the index entries of the old copies were loaded, without their records, which no pass reads. The 34 minutes of a full pass are computed from its limit.
 
 The refill is bound by its one sender: eight moves at a time, and 8 ms between small commits. Real fragments are 13 GB, a minute or more on a hard disk.
+
+**Cost.** Storing a small copy takes 45 µs of CPU instead of 21 (`BenchmarkPutSmallCopies`, one run of 205,000), compactions included. That is 1% of a core at the peak, but the bulk load
+of `bench churn` took 84 s instead of 20 on busy cores. A third of the increase reads digests, which a cache in the committer would save. It was not built.
 
 ## Not changed
 
