@@ -21,4 +21,5 @@ peak, of recent keys. A disk that is restored to a snapshot from after the leade
 
 A rule that excludes the bucket still waits for a listing of all its chunks.
 
-@RESIDENCY@
+On a dev cluster with 200,000 copies per volume, a rule for 20 files was `enforced` after 52 s before and 19 s after. That is one run each, on three cores that
+both clusters shared. The earlier sweep's limit alone accounts for 17 s there. Larger stores were not measured.

@@ -23,4 +23,11 @@ would have started an audit at random. The refill now counts as pending until th
 **Sweeps** no longer depend on other volumes, and store their cursor. A sweep that another process began does not count as a check of the inventory:
 the disk may be an older state, which has missed deletions before the cursor. The bucket's sweep still starts again with the process.
 
-@RESTART@
+Measured on a dev cluster of three sites with 300,000 files and 200,000 copies on each of three volumes, on three cores. A volume was killed and started 10 s later, twice, without writes.
+
+| From its start until `status --check` passes | Seconds | Audits |
+| --- | --- | --- |
+| Before | 83, 65 | Each time, by the code |
+| After | 6.9, 6.6 | None, and no copy was visited |
+
+The earlier build shared its cores with the other cluster and a benchmark throughout, and the later one hardly, so this overstates the gain. Its pass alone takes at least 4 s here, and grows with the copies.
