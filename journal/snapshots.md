@@ -61,7 +61,8 @@ Every process shared three cores of a busy virtual machine, on tmpfs. `Benchmark
 | Create, 500,000 files, while mum is cut off and owns none | 7,043, 431, 419 |
 | Refusal, a million files, while mum is cut off and owns a directory | 309, 344, 325 |
 
-The 7 s are the time until a silent site counts as unreachable. Walking the tree at the same time would avoid them, at the cost of a walk for each slow answer.
+The 7 s were the time until a silent site counts as unreachable. The command now walks the tree after 0.7 s, and waits longer only for a site that owns a part of it.
+With 10,000 files, three creations in the first seconds of a cut then took 852, 878 and 873 ms.
 A file in a snapshot takes 2.3 ms to open and read, against 0.5 ms in the present tree: its lookup and its open each pass a barrier, and nothing is preloaded.
 
 `BenchmarkRerender` gives the µs per renamed save, at the owner and one importer together, with a new snapshot before each re-render:
@@ -85,7 +86,21 @@ Runs before that was removed were disturbed by other work (176 to 250 µs per ne
 | 3,000 | Yes | 669, 1,390, 1,680 | 1,410, 4,370, 4,260 | 1.11, 1.05, 1.06 |
 
 At 3,000 the three cores were saturated, and no run reached the offered rate. Two of the three runs with snapshots were worse there, and the runs without also worsened over
-time, so these do not show how much of that is the snapshots'. The cost at the full rate remains to be measured on a machine with spare cores.
+time, so these do not show how much of that is the snapshots'.
+
+The same comparison then ran on an idle machine of 32 cores, with one binary, six sites, four mounts per site and 40,000 frames a minute offered:
+
+| Snapshots | Host's CPU wait, s | Frames a minute | Publish p50, ms | p99, ms | Meta cores | CPU time of the run, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| No | 139.4 | 22,546 | 521 | 2,260 | 7.24 | 814 |
+| Yes | 4.3 | 37,168 | 337 | 602 | 9.14 | 573 |
+| No | 8.2 | 33,605 | 335 | 654 | 9.00 | 610 |
+| Yes | 1.8 | 38,843 | 337 | 635 | 9.03 | 561 |
+| No | 1.5 | 38,849 | 332 | 578 | 9.04 | 552 |
+| Yes | 7.5 | 36,029 | 341 | 626 | 9.17 | 583 |
+
+The rate follows the host's CPU wait, not the snapshots. In the two quietest runs snapshots cost 1.6% of CPU time and 1.5% of p50. Their p99 differs by 10%,
+which is less than the two undisturbed runs without snapshots differ, so 300 publishes a run cannot resolve 5% of it.
 
 ## Evidence
 
@@ -94,5 +109,5 @@ The model of a snapshot is a new site that imports exactly the records of the cu
 - `TestSnapshotsEqualTheirCutAndHoldExactlyItsChunks` mixes snapshots with the random operations of the convergence test, under clocks that go backward. After everything has expired,
   the chunk index must have exactly the chunks of the present tree and of the snapshots, and `du` must charge each once.
 - `TestSnapshotSeeds` does the same comparison under the simulation's faults, and checks that every site shows one tree and that it has each acknowledged append.
-  Its 30 default seeds created 820 snapshots, 41 of them without an answer from every site.
+  Seeds 100 to 399 passed with the 7 s wait. With the shorter one, the first 45 seeds created 931 snapshots, 150 of them without an answer from every site.
 - `bench faults --snapshots` with 14 faults, among them a destroyed site, checked 402 lower bounds in 244 reads of snapshots, without a violation.

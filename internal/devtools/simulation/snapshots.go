@@ -75,6 +75,10 @@ func (w *snapshotWorkload) runStep(s *site) {
 func (w *snapshotWorkload) createSnapshot(s *site, directory core.InodeID) {
 	current, expectedLines, nonce := s.leader, maps.Clone(w.acknowledgedLines), w.allocateID()
 	request := &pb.CreateSnapshot{Directory: uint64(directory), Name: fmt.Append(nil, nonce), Nonce: nonce}
+	mutation, surveyTimeout := &pb.Mutation{Operation: &pb.Mutation_CreateSnapshot{CreateSnapshot: request}}, core.RemoteTimeout
+	if w.drawChance(0.5) { // Sites that are only slow are then left out too.
+		surveyTimeout = w.drawDuration(time.Second / 2)
+	}
 	finish := func(begun protocol.BegunSnapshot, failure error) {
 		s.submitMutation(protocol.PlanSnapshotEnd(begun, failure), func(_ *pb.MutationResult, err error) {
 			if cmp.Or(failure, err) != nil {
@@ -90,7 +94,7 @@ func (w *snapshotWorkload) createSnapshot(s *site, directory core.InodeID) {
 		})
 	}
 	current.stepEngine(func() {
-		current.engine.BeginSnapshot(&pb.Mutation{Operation: &pb.Mutation_CreateSnapshot{CreateSnapshot: request}}, core.RemoteTimeout, func(begun protocol.BegunSnapshot, err error) {
+		current.engine.BeginSnapshot(mutation, core.RemoteTimeout, surveyTimeout, func(begun protocol.BegunSnapshot, err error) {
 			if begun.Snapshot == nil || current != s.leader {
 				return
 			}

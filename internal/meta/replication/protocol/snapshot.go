@@ -15,15 +15,17 @@ import (
 type BegunSnapshot struct {
 	*pb.Snapshot
 	Unconfirmed core.LocationSet
+	// HasSurveyTimedOut means that a longer surveyTimeout may confirm more sites.
+	HasSurveyTimedOut bool
 }
 
-// BeginSnapshot submits a CreateSnapshot, and has the other sites apply its record. If done gets a snapshot, even
-// with an error, the caller must submit the mutation that PlanSnapshotEnd returns.
-func (e *Engine) BeginSnapshot(mutation *pb.Mutation, timeout time.Duration, done func(BegunSnapshot, error)) (cancel func()) {
-	return e.startTask(e.uptime+timeout, func(t *task) { done(t.beginSnapshot(mutation)) }).cancel
+// BeginSnapshot submits a CreateSnapshot, and waits up to surveyTimeout for the other sites to apply its record. It may be repeated.
+// If done gets a snapshot, even with an error, the caller must finally submit the mutation that PlanSnapshotEnd returns.
+func (e *Engine) BeginSnapshot(mutation *pb.Mutation, timeout, surveyTimeout time.Duration, done func(BegunSnapshot, error)) (cancel func()) {
+	return e.startTask(e.uptime+timeout, func(t *task) { done(t.beginSnapshot(mutation, surveyTimeout)) }).cancel
 }
 
-func (t *task) beginSnapshot(mutation *pb.Mutation) (begun BegunSnapshot, err error) {
+func (t *task) beginSnapshot(mutation *pb.Mutation, surveyTimeout time.Duration) (begun BegunSnapshot, err error) {
 	if t.state.offline {
 		return begun, core.Errorf(core.KindUnreachable, "site %s is in offline mode, so a snapshot would not be durable", t.getSiteName(t.Site))
 	}
@@ -46,7 +48,9 @@ func (t *task) beginSnapshot(mutation *pb.Mutation) (begun BegunSnapshot, err er
 	if err != nil || !begun.Pending {
 		return begun, err
 	}
+	t.deadline = min(t.deadline, t.uptime+surveyTimeout)
 	unanswered, err := t.surveySitesAfter(vector, 0, &pb.PositionQuery{})
+	begun.HasSurveyTimedOut = t.uptime >= t.deadline
 	for site := range (unanswered | t.state.members&t.state.fenced).all() {
 		begun.Unconfirmed = begun.Unconfirmed.With(site.Location())
 	}
