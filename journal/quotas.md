@@ -50,7 +50,7 @@ In these runs nine refusals in ten came at the close, because 24 writers took th
 Only an owner expires a version, so during a cut the other sites would charge a cut-off site's versions for ever. Their leaders sum the due entries of unreachable
 owners into a local value, which the planner subtracts. It is dropped when the owner returns, so the charge can be too high while its expiries are imported.
 
-A first purge went through one directory at a time, with a round trip to each owner: 39 s for 19,384 entries in 184 directories. It now has 32 in progress.
+A first purge went through one directory at a time, with a round trip to each owner: 39 s for 19,384 entries in 184 directories. It now has 32 in progress, which was not measured.
 The backfill and the purge also recalled every delegation with each command, as any mutation does that `delegation/keys.go` does not list. That was found by reading.
 
 ## Cost
@@ -68,6 +68,14 @@ and after fa06396, which also adds an author to each record and inode. They are 
 In a profile with 1,000 directories the totals take 2.5 µs of the apply goroutine's 23: 1.4 for the sums, 0.8 for encoding and buffering the directories, and 0.3 for the file's summary.
 The guess was that many directories would be the costly case, since a batch then shares few writes. The root alone costs as much, which suggests that the author is
 a large part. The two were not measured apart. A number per machine in place of its name would shrink that.
+The rates of whole sites were not measured.
+
+`statfs` first passed a barrier at every call, to show a new quota at once. That slowed programs that call it for every file, even without quotas.
+While no quota exists it now passes at most one in 5 ms.
+
+## Checks
+
+150 seeds of `TestQuotaSeeds` pass. One run of `bench faults --quota` with a cut, a restore and a destroyed site refused 835 saves, and found no violation.
 
 ## Load
 
