@@ -6,7 +6,21 @@ and write their final path into their files.
 **Method.** `test/pipeline/stage-benchmark.sh`, with the default topology: three sites, 80 to 250 ms and 1 Gbit/s. Unless stated, the tool, the mounts
 and all 18 servers shared **three** virtual cores of a busy machine, with every disk on tmpfs, and each figure is one run.
 
-## Result
+## Result on a quiet machine
+
+Three runs on 32 cores of an AMD EPYC with ext4, in order. The staged times include the commit.
+
+| Work | Local | Staged | Target |
+| --- | --- | --- | --- |
+| `tar x`, 926 files | 0.06, 0.04, 0.05 s | 1.82, 1.52, 1.84 s | 3 s |
+| `git clone`, 952 files | 0.52, 0.51, 0.48 s | 2.46, 2.56, 2.80 s | 3 s |
+| `cp -al` of 240 frames and a rename | 0.02, 0.01, 0.01 s | 2.12, 2.01, 2.06 s | 3 s |
+| Writes of 4 KiB, without the commit | 246, 785, 855 MB/s | 205, 737, 748 MB/s | 500 MB/s |
+| conda, 8,639 files | 4.0, 3.3, 3.5 s | 14.5, 13.3, 15.7 s, of which the commit took 1.1 to 1.2 | 15 s for 8,147 files |
+
+The first run's local writes were as slow as its staged ones. Most of each staged time is the tool's own, and ten times the cores shortened that of `tar` little: its FUSE requests are serial.
+
+## Result on three cores
 
 | Work | Local | 846fced | Staged: tool, with the commit | Target | Ten times the size: local; staged |
 | --- | --- | --- | --- | --- | --- |
