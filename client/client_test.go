@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"io/fs"
 	"iter"
 	"os"
@@ -17,7 +18,11 @@ import (
 
 func connectToTwoSites(t *testing.T) (london, vancouver *client.Client) {
 	t.Parallel()
-	configPath := inprocess.StartCluster(t, 1, "lon", "van").WriteConfig(t)
+	return connectToCluster(t, inprocess.StartCluster(t, 1, "lon", "van"))
+}
+
+func connectToCluster(t *testing.T, cluster *inprocess.Cluster) (london, vancouver *client.Client) {
+	configPath := cluster.WriteConfig(t)
 	connect := func(options client.Options) *client.Client {
 		options.ConfigPath = configPath
 		connected, err := client.Connect(t.Context(), options)
@@ -26,6 +31,19 @@ func connectToTwoSites(t *testing.T) (london, vancouver *client.Client) {
 		return connected
 	}
 	return connect(client.Options{Site: "LON"}), connect(client.Options{Certificate: "van-mount"})
+}
+
+func TestFileCrossesALinkWithoutAConfiguredRoundTrip(t *testing.T) {
+	t.Parallel()
+	cluster := inprocess.StartClusterWithLinks(t, 1, nil, "lon", "van")
+	require.Empty(t, cluster.Config().Links)
+	london, vancouver := connectToCluster(t, cluster)
+	expected := coretest.GenerateData(13_000_000)
+	require.NoError(t, london.WriteFile(t.Context(), "/frame", expected, 0o644))
+	require.NoError(t, vancouver.Sync(t.Context(), "/"))
+	actual, err := vancouver.ReadFile(t.Context(), "/frame")
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "van read %d bytes that differ from the %d that lon saved", len(actual), len(expected))
 }
 
 func TestFSConformsToIOFS(t *testing.T) {

@@ -15,4 +15,6 @@
   up to 30 s for `high`, where a delay of about 10 s failed before. It also skips stalls that the volumes cause themselves.
   A second model agrees, also by reading: the old window of 5 to 25 s failed once `high` began over 9 s after the other classes.
 - **The start's limit is restored.** A third model made the script fail if `high` begins over 9 s after another class, or over 25 s after the policy.
-  In 10 runs it began within 0.2 s of the first class. The script still skips the samples of a stall, whatever its cause.
+  In 10 runs it began within 0.2 s of the first class.
+- **The discarded samples are limited.** The script fell back to the totals when it had too few samples, and discarded any number.
+  It now fails after more than 10 discarded samples, whatever the stall's cause, and always judges 10 kept ones.

@@ -15,21 +15,11 @@ import (
 // WaitForOverhead waits until the running volumes of site store expected bytes per byte of files, within 1%.
 func (c *Cluster) WaitForOverhead(t testing.TB, site string, files Contents, expected float64) {
 	t.Helper()
-	c.WaitForOverheadRange(t, site, files, expected, 1.01*expected)
-}
-
-// WaitForOverheadRange waits until the running volumes of site store from minimum to maximum bytes for each byte of files.
-func (c *Cluster) WaitForOverheadRange(t testing.TB, site string, files Contents, minimum, maximum float64) {
-	t.Helper()
 	endpoint, err := c.OpenAdminEndpoint()
 	require.NoError(t, err)
 	defer endpoint.Close()
-	logicalBytes := 0.0
-	for _, data := range files {
-		logicalBytes += float64(len(data))
-	}
 	WaitUntil(t, func() error {
-		overhead := 0.0
+		var storedBytes uint64
 		for _, process := range c.ListProcesses() {
 			if process.Site == site && process.Role == config.RoleVolume && process.State == devcluster.StateRunning {
 				node, err := c.Config().FindNode(process.Name)
@@ -37,12 +27,21 @@ func (c *Cluster) WaitForOverheadRange(t testing.TB, site string, files Contents
 				if err := errors.Join(err, probe.Err); err != nil {
 					return err
 				}
-				overhead += float64(probe.Volume.GetStoredBytes()) / logicalBytes
+				storedBytes += probe.Volume.GetStoredBytes()
 			}
 		}
-		if overhead < minimum || overhead > maximum {
-			return fmt.Errorf("%s stores %.3f bytes per byte, expected %.3f to %.3f", site, overhead, minimum, maximum)
-		}
-		return nil
+		return CheckOverhead(storedBytes, files, expected)
 	})
+}
+
+// CheckOverhead fails unless storedBytes is expected bytes per byte of files, within 1%.
+func CheckOverhead(storedBytes uint64, files Contents, expected float64) error {
+	logicalBytes := 0.0
+	for _, data := range files {
+		logicalBytes += float64(len(data))
+	}
+	if overhead := float64(storedBytes) / logicalBytes; overhead < expected || overhead > 1.01*expected {
+		return fmt.Errorf("the volumes store %.3f bytes per byte, expected %.3f to %.3f", overhead, expected, 1.01*expected)
+	}
+	return nil
 }

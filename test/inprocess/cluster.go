@@ -31,15 +31,20 @@ type Cluster struct {
 
 // StartCluster returns once every site serves. Each has metaCount meta nodes and two volumes.
 func StartCluster(t testing.TB, metaCount int, sites ...string) *Cluster {
+	var links []config.Link
+	for index, first := range sites {
+		for _, second := range sites[:index] {
+			links = append(links, config.Link{Between: []string{first, second}, RoundTrip: loopbackRoundTrip})
+		}
+	}
+	return StartClusterWithLinks(t, metaCount, links, sites...)
+}
+
+// StartClusterWithLinks is StartCluster with exactly links in the configuration. The volumes measure the round trip of any other link.
+func StartClusterWithLinks(t testing.TB, metaCount int, links []config.Link, sites ...string) *Cluster {
 	options := transporttest.Options{Sites: sites, MetaCount: metaCount, VolumeCount: 2}
 	cluster := &Cluster{Cluster: transporttest.NewCluster(t, options), stopByNode: map[string]func(){}}
-	cluster.Update(func(edited *config.Cluster) {
-		for index, first := range sites {
-			for _, second := range sites[:index] {
-				edited.Links = append(edited.Links, config.Link{Between: []string{first, second}, RoundTrip: loopbackRoundTrip})
-			}
-		}
-	})
+	cluster.Update(func(edited *config.Cluster) { edited.Links = links })
 	for _, site := range cluster.Config().Sites {
 		for _, node := range site.Nodes {
 			cluster.StartNodes(node.Name)

@@ -22,6 +22,19 @@ func TestStoresOfVersion2AreCodedAndAMountOfVersion4ReadsThem(t *testing.T) {
 		harness.RunProgram(t, "cp", source, c.GetPath("lon", name))
 	}
 	c.release.Run(t, "wait", c.GetPath("lon"))
+	harness.WaitUntil(t, func() error { // This build cannot probe the volumes of that release.
+		var status struct {
+			Nodes []struct {
+				StoredBytes uint64 `json:"stored_bytes"`
+			} `json:"nodes"`
+		}
+		c.release.RunJSON(t, &status, "status")
+		var storedBytes uint64
+		for _, node := range status.Nodes {
+			storedBytes += node.StoredBytes
+		}
+		return harness.CheckOverhead(storedBytes, files, 2)
+	})
 	c.upgradeTogether(t)
 	require.NoError(t, c.Kill(t.Context(), "lon-volume-1"))
 	maps.Copy(files, c.WriteFiles(t, "lon", "after", 13_000_000))
