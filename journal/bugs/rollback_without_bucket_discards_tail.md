@@ -9,4 +9,4 @@
 - **Test.** The script. It now holds if lon refuses the saves, and still fails on a build that acknowledges and loses them.
 - **Review of the changed test.** A model that did not write it: a refusal is right to pass here, because [another script](loss_of_one_of_two_sites_fails_all_saves.md) shows that bug.
   But it also passed, unchecked, if one save was acknowledged and the next refused. The reviewer made it check every acknowledged save.
-  On this build it ends before the rollback, so it guards only against a return of the tail.
+  It then ended before the rollback on a build that refuses the saves. It now requires EIO of a refusal, always rolls back, and also checks a frame from before the outage.
