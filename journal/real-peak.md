@@ -106,7 +106,7 @@ One machine cannot answer these, because its 32 cores save at most 1.5 GB/s and 
 2. On the 251 machines of the first run: what share of the limit does the new path reach, and which step of a save takes the time? See the first column below.
 3. On 42 machines, with two cores for each volume of the receiving site: what does the direct route gain by itself? See [direct-route.md](direct-route.md).
 4. On the 251 machines again: what do the direct route and the direct reads gain at full size, and does the rate last? See the other columns.
-5. On 251 machines (`ruled-shots.yaml`): how long does a real shot under `place_on` take to every site, also when a holder dies?
+5. On 198 machines (`ruled-shots.yaml`, with fewer of each role): how long does a real shot under `place_on` take to every site, also when a holder dies?
 
 ## The runs on the new path
 
@@ -135,3 +135,4 @@ uses their own cores, and their processors differ by up to a factor of two. No s
 **In the others the cluster keeps up, and the rest is the tail.** 90% of the writers finished within 1.6 s of their last frame's start. The last were machines whose hosts withheld 36 to 50% of their CPU,
 and their time went to `write` calls. Each stands for 250 render machines, and writes 140 MB/s in 570 calls per frame. Nothing can move a program's writes to another machine, so only a cheaper call helps.
 In a profile of three such mounts, the kernel's side of FUSE took 22%, TLS and sockets 16%, spilling a backlog to disk 17%, and allocation 8%.
+6. On the 251 machines, with six cores for each writer: does the peak last for 60 s with every frame verified, and through the loss of volumes and a leader?
