@@ -64,6 +64,19 @@ The added bytes with paused or dead volumes were not traced.
 
 The host withheld 311, 237 and 0.4 CPU seconds during this path's three rounds, so only the last, at 92% of the closed loop, is a clean comparison.
 
+**A light writer behind a full link.** On one machine the admitted saves take the processors, so this was measured again where the link is the limit: six volumes per site, 300 Mbit/s, 20 ms, and three times that offered.
+The link stayed full in every run. The figures are a frame of 1 MB, which takes 90 ms alone.
+
+| Build | Runs | Own mount: p50; worst, ms | Busy mount: p50; worst, ms |
+| --- | --- | --- | --- |
+| 846fced | 3 | 1,170 to 1,200; 1,270 to 1,400 | 3,010 to 3,120; 6,090 to 6,340 |
+| This path as above | 1 | 2,230; 3,230 | 4,800; 8,530 |
+| A second upload budget, for directories with under 32 MiB in progress | 1 | 2,330; 2,950 | 2,330; 3,020 |
+| Also a queue of their own for bulk saves on the link, and a small window for light ones | 3 | 181 to 195; 1,750 to 1,790 | 180 to 191; 1,740 to 1,780 |
+
+The guess had been that the window's priority sufficed for a mount of its own. But the window admits more than the link carries, and the link served those in order. What remains is the wait for the chunk that is on the link.
+The worst is probably from the first seconds, in which the busy directory still counts as light. Whole chunks still have one queue.
+
 ## Decisions
 
 - **One attempt, then the old path.** The coordinator never changes route. After any failure the mount sends the whole chunk, whose path has the retries, the bucket, offline
@@ -87,7 +100,7 @@ The host withheld 311, 237 and 0.4 CPU seconds during this path's three rounds, 
 | --- | --- | --- |
 | Close p99 within 2 x with slow volumes | 2.5 to 2.7 x | Not traced after the last change. A slow coordinator or assembler is waited for, because nothing repeats its work |
 | 10 CPU s/GB | 18 to 19, of which 1 is the idle cost | A profile of volumes, on shared cores: sockets 18%, the write to tmpfs 13%, copies 15%, AES 14%, the scheduler 8%, gRPC handlers 6%. Each byte is still copied twice per sender and receiver around TLS, into the assembly, and into the store's buffer |
-| A light writer is not slowed | 16 to 60 times slower | On one machine, the admitted saves saturate the processors that it needs. On a busy mount it also waits in arrival order for the upload budget |
+| A light writer is not slowed | Twice as slow behind a full link; 16 to 60 times on one saturated machine, before its own queues | It waits for the chunk that is on the link. On one machine, the admitted saves saturate the processors that it needs |
 | Sockets independent of other sites | Not met | See above. Reads and heartbeats also still connect all pairs |
 | A link far below its `bandwidth` | One run took 24.5 s, and 18.7 with 846fced | Probably attempts that time out and are sent again whole |
 

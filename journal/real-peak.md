@@ -106,7 +106,7 @@ One machine cannot answer these, because its 32 cores save at most 1.5 GB/s and 
 2. On the 251 machines of the first run: what share of the limit does the new path reach, and which step of a save takes the time? See the first column below.
 3. On 42 machines, with two cores for each volume of the receiving site: what does the direct route gain by itself? See [direct-route.md](direct-route.md).
 4. On the 251 machines again: what do the direct route and the direct reads gain at full size, and does the rate last? See the other columns.
-5. On 198 machines (`ruled-shots.yaml`, with fewer of each role): how long does a real shot under `place_on` take to every site, also when a holder dies?
+5. On 198 machines (`ruled-shots.yaml`, with fewer of each role): how long does a real shot under `place_on` take to every site, also when a holder dies? It did not keep up: see [shot-delivery.md](shot-delivery.md).
 
 ## The runs on the new path
 
@@ -135,4 +135,23 @@ uses their own cores, and their processors differ by up to a factor of two. No s
 **In the others the cluster keeps up, and the rest is the tail.** 90% of the writers finished within 1.6 s of their last frame's start. The last were machines whose hosts withheld 36 to 50% of their CPU,
 and their time went to `write` calls. Each stands for 250 render machines, and writes 140 MB/s in 570 calls per frame. Nothing can move a program's writes to another machine, so only a cheaper call helps.
 In a profile of three such mounts, the kernel's side of FUSE took 22%, TLS and sockets 16%, spilling a backlog to disk 17%, and allocation 8%.
-6. On the 251 machines, with six cores for each writer: does the peak last for 60 s with every frame verified, and through the loss of volumes and a leader?
+6. On the 251 machines, with six cores for each writer: does the peak last for 60 s with every frame verified, and through the loss of volumes and a leader? See the last section.
+
+## Faults, and a full minute
+
+The same plan at 8103108, on other hosts, with six cores for each writer. **These hosts withheld two to three times as much CPU time**, and the run had two mistakes of its own. The warm-up was missed, so the
+first load began 3 s after the mounts. And the verification of the first load took 70 s instead of the 30 that were allowed, so it competed with the second load's first 35 s, and lowered the rate of plain TCP.
+
+| | 20 s; `lon`'s leader killed at 6 s, a volume of each site at 10 s, and another of `lon` at 13 s | 60 s |
+| --- | --- | --- |
+| Saved; failed | 13,336; 0 | 40,002; 0, but three took over the benchmark's 60 s |
+| Frames verified at another site afterwards, which is all that were not replaced; wrong reads | 12,712; 0 | 36,018; 0 |
+| Half of the writers, 90% and the last had finished at | 22.0, 22.9 and 46.6 s | 67.2, 68.9 and 84.1 s |
+| Close: p50; p99 | 0.97; 3.02 s | 2.6; 17.9 s |
+| Publish: p50; p99 | 0.62; 3.51 s | 0.45; 1.36 s |
+| Deliveries over 60 s | 0 of 70 | 4 of 210 |
+| Stripes that were sent again whole, at `lon` | 119 of 36,639 | 12 of 110,684 |
+| CPU of `lon`'s volumes: shotfs; tunnel and interrupts; stolen; idle | 22; 26; 22; 28% | 25; 30; 15; 28% |
+| CPU withheld from `lon`'s writers: mean; the last one | 24; 69% | 18; 58% |
+
+In the second load the cluster saved about 7.6 GB/s of the 8.7 offered, and a chunk waited 490 ms for its plan. Six cores did not help the last writers: a `write` waits for two wake-ups, and a host that withholds time delays each.
