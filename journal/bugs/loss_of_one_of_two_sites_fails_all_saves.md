@@ -13,6 +13,19 @@
 
   Neither can be avoided. Without the bucket, no site can tell a restart from a rollback after a cut, and a cut-off site cannot learn of a rename.
   The old bug loses nothing, and `site offline` or `site retire` ends it, so the tail is removed. Its [fence](fenced_site_passes_sync.md) remains.
-- **Test.** The script, expected to fail.
+- **Tests.** The script and `saves_without_peer_survive_their_site.py`, both expected to fail.
 - **Review of the changed tests.** A model that did not write b9fb4d6, by reading: the deleted tests needed the tail. The simulation's check of durability
   is stricter, and `TestLiveFiles` is again that from before 2aef8ca. With `TestTailSeeds` gone, only fixed scenarios and scripts cover the fence in the bucket.
+- **Tried again, and not kept.** The tail's writer returned unchanged. A site whose voters had restarted announced in its heartbeats that its tail was unread,
+  and its peer held that stream until either site had read the tail. If neither could list it, the hold ended after 5 s.
+
+  | Case | Result on a dev cluster |
+  | --- | --- |
+  | One site is down; the saving site is then destroyed, and retired or recovered | The saves succeed and survive |
+  | A rollback without `--restored`, and either site reaches the bucket | The saves survive |
+  | A restart while the bucket is down | Saves succeed |
+  | A rollback without `--restored`, and neither site reaches the bucket | The saves are lost, as at 846fced |
+  | `sync` at a site that reaches no other location; a retirement without the bucket | They fail, as at 846fced |
+
+  The third and fourth cases look the same to both sites, so a hold without a timeout only trades the loss for failed saves after a restart.
+  A marker of a clean shutdown would not cover a crash. What could keep both promises is a merge of the forked tail's saves into the new branch, which was not built.
