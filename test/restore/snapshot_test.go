@@ -39,6 +39,7 @@ func TestSnapshots(t *testing.T) {
 			"ReadOnly":    checkSnapshotIsReadOnly,
 			"Commands":    checkSnapshotCommands,
 			"Sources":     checkSnapshotAsSource,
+			"MergedLinks": checkSnapshotRestoreOfMergedLinks,
 			"Permissions": checkSnapshotPermissions,
 			"Certificate": checkSnapshotWithSubtreeCertificate,
 			"Space":       checkSnapshotSpace,
@@ -195,6 +196,17 @@ func checkSnapshotAsSource(w workspace) {
 
 	w.changeSnapshot("delete", "shot", "v1")
 	require.Equal(w.t, expected, w.switchSite("van").readSubtree("shot"))
+}
+
+// checkSnapshotRestoreOfMergedLinks restores pairs of hard-linked files whose names have all been linked to one inode: a file of the snapshot, or a new one.
+func checkSnapshotRestoreOfMergedLinks(w workspace) {
+	w.runScript("echo first > a1; for name in b c d; do echo second > ${name}1; done; for name in a b c d; do ln ${name}1 ${name}2; done")
+	expected := w.readSubtree(".")
+	w.changeSnapshot("create", ".", "s")
+	w.runScript("cat b1 > a1; ln -f a1 b1; ln -f a1 b2; echo second > new; for name in c1 c2 d1 d2; do ln -f new $name; done; rm new")
+	w.restorePath(".snapshots/s")
+	require.Equal(w.t, expected, w.readSubtree("."))
+	require.Empty(w.t, w.restorePath(".snapshots/s"))
 }
 
 // checkSnapshotPermissions runs commands as a user who has no key.

@@ -29,6 +29,8 @@ type snapshotPlan struct {
 	restoreByPastID sync.Map
 	// keptByPastID has the node of each hard-linked file whose live inode stays.
 	keptByPastID map[uint64]*snapshotNode
+	// pastIDByCopyID has, for each hard-linked live inode that stays as a copy, the ID of the one file of the snapshot that it represents.
+	pastIDByCopyID sync.Map
 }
 
 // snapshotNode is one path, with what it holds and what it holds in the snapshot.
@@ -186,7 +188,10 @@ func (p *snapshotPlan) matchInodes(ctx context.Context, node *snapshotNode) (err
 	}
 	// Changing the attributes of another inode would also change its other names.
 	isCopy := isEqual && (live.GetLinkCount() == 1 || past.GetLinkCount() > 1 && newRestoringChange(live, past) == nil)
-	node.keepsInode = core.IsDirectory(past) || live.GetId() == past.GetId() || isCopy
+	node.keepsInode = core.IsDirectory(past) || live.GetId() == past.GetId()
+	if err == nil && isCopy && !node.keepsInode {
+		node.keepsInode, err = p.reserveCopy(ctx, live, past)
+	}
 	if node.keepsInode && !core.IsDirectory(past) && past.GetLinkCount() > 1 {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -195,6 +200,19 @@ func (p *snapshotPlan) matchInodes(ctx context.Context, node *snapshotNode) (err
 	}
 	node.hasOtherContent = node.keepsInode && !isEqual
 	return err
+}
+
+// reserveCopy reports whether live, another inode with the content of past, may stay for past. If live has several
+// names, the restore of another one could replace its content, or would leave two files of the snapshot with one inode.
+func (p *snapshotPlan) reserveCopy(ctx context.Context, live, past *pb.Inode) (bool, error) {
+	if live.GetLinkCount() == 1 {
+		return true, nil
+	}
+	if _, err := p.Meta.GetInode(p.withSnapshot(ctx), core.InodeID(live.GetId())); !core.IsNotFound(err) {
+		return false, err
+	}
+	pastID, _ := p.pastIDByCopyID.LoadOrStore(live.GetId(), past.GetId())
+	return pastID == past.GetId(), nil
 }
 
 // newRestoringChange returns the change that gives live the permissions and extended attributes of past, or nil if it has them.
