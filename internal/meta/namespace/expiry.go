@@ -52,6 +52,9 @@ func (v *View) GetRetention(id core.InodeID, versionNumber uint64, now int64) (t
 
 // getRetention evaluates the conditions of rules on a superseded version's own size and modification time.
 func (v *View) getRetention(node *inode, versionNumber uint64, now int64) time.Duration {
+	if node.isExpiredButPreserved() { // A purge may have ended the retention that the rules still give.
+		return 0
+	}
 	rules := v.loadPolicy()
 	if rules == nil {
 		return policy.DefaultKeepVersions

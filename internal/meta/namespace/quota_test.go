@@ -143,6 +143,23 @@ func TestPurgeExpiresOnlyTheCallersVersions(t *testing.T) {
 	c.requireConvergence()
 }
 
+func TestPurgedFileIsNotChargedAfterItsSnapshotIsDeleted(t *testing.T) {
+	c := newTestCluster(t)
+	s := c.lon
+	s.makeDirectories("/show")
+	s.requireSuccess(s.newSizedCommit("/show/frame", 10))
+	snapshot := s.createSnapshot("/show", "s")
+	s.requireSuccess(s.newRemove("/show/frame"))
+	s.purgeTree(snapshot.Directory, nil)
+	require.Equal(t, testCharge{0, 0, 1, 10}, s.getCharge("/show"))
+
+	s.requireSuccess(&pb.DeleteSnapshot{Directory: snapshot.Directory, Id: snapshot.Id})
+	s.reviewPreserved()
+	s.requireSuccess(s.newExpiry())
+	require.Zero(t, s.getCharge("/show"))
+	c.requireConvergence()
+}
+
 func TestPurgeContinuesPastTheWorkOfOneCommand(t *testing.T) {
 	s := newTestCluster(t).lon
 	s.makeDirectories("/show", "/show/removed")
