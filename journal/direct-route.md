@@ -42,5 +42,15 @@ digest on both routes, and with it the second encoding after a failed attempt, b
 | Assembler only | 5,183; the other two runs had not finished their verification after 36 s | 3.4; 10.7 | 3.49 | |
 | Direct route | 5,818; 5,717; 6,541 | 1.5; 6.3 and 1.4; 6.5 and 0.7; 1.7 | 2.88; 2.98; 2.64 | 64; 60; 94% |
 
+On one 32-vCPU machine (`bench bytepath --bytes 8GB --duration 4s --mounts 8`, three runs each in turn). The last row in [byte-path.md](byte-path.md#what-each-change-gains) is the same load without this route,
+on another host. This build, 40840ba1, also has the later changes to the store and the namespace.
+
+| Build | MB/s | CPU s/GB | Into volumes; WAN | Close p99, ms | Slow: MB/s | Slow: close p99, ms | 250 KB: closed loop, MB/s | The same in overload |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 846fced | 1,015; 1,064; 1,033 | 27.0; 26.0; 26.9 | 4.26; 1.00 | 453; 425; 536 | 221; 298; 301 | 3,160; 2,380; 2,000 | 378; 391; 400 | 380; 413; 427 |
+| Direct route | 1,504; 1,564; 1,487 | 16.7; 16.3; 17.2 | 2.53; 1.26 | 275; 249; 276 | 1,246; 1,440; 1,310 | 808; 761; 805 | 430; 439; 448 | 451; 474; 497 |
+
+Removing the assembler did not lower close p99 with slow volumes, so a slow assembler was not its cause. It is as long as two of a slow volume's pauses.
+
 **A wrong guess:** a grant that found a queue kept the route off for a second. Hosts pause a link's coordinator, the requests then arrive together, and a third of the chunks took the assembler
 although the link was two thirds full. The next grant without a queue now ends that. This change was not measured alone. At full size 77 to 80% of `lon`'s chunks then went directly, on links that were up to 86% full.

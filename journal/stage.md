@@ -20,6 +20,8 @@ Three runs on 32 cores of an AMD EPYC with ext4, in order. The staged times incl
 
 The first run's local writes were as slow as its staged ones. Most of each staged time is the tool's own, and ten times the cores shortened that of `tar` little: its FUSE requests are serial.
 
+One run of ten conda environments (86,390 files) in one tree had not finished at its timeout of 185 s, which included the start of the cluster and one untimed environment. The cause was not found.
+
 ## Result on three cores
 
 | Work | Local | 846fced | Staged: tool, with the commit | Target | Ten times the size: local; staged |

@@ -45,22 +45,29 @@ func (r *reconciler) compareWithAudited(identity storageIdentity) (needsAudit, h
 	return needsAudit, hasNewSilence
 }
 
+// getSilenceDuration returns for how long the polls of the volumes have found storageIdentity.hasNewSilence.
+func (r *reconciler) getSilenceDuration() time.Duration {
+	if startTime := r.silenceStartTime.Load(); startTime != nil {
+		return time.Since(*startTime)
+	}
+	return 0
+}
+
 // auditScheduler belongs to watchTopology.
 type auditScheduler struct {
 	*reconciler
-	unchangedTime    time.Time // When no audit was last found to be due.
-	silenceStartTime time.Time // Zero unless storageIdentity.hasNewSilence.
+	unchangedTime time.Time // When no audit was last found to be due.
 }
 
 func (s *auditScheduler) scheduleDueAudits(volumes []volumeclient.NodeStatus) error {
 	s.schedulePeriodicAudit(volumes)
 	identity, err := s.readStorageIdentity(volumes)
-	identity.isSilenceLong = !s.silenceStartTime.IsZero() && time.Since(s.silenceStartTime) > time.Duration(s.options.Endpoint.Config().RepairDelay)
+	identity.isSilenceLong = s.getSilenceDuration() > time.Duration(s.options.Endpoint.Config().RepairDelay)
 	needsAudit, hasNewSilence := s.compareWithAudited(identity)
 	if !hasNewSilence {
-		s.silenceStartTime = time.Time{}
-	} else if s.silenceStartTime.IsZero() {
-		s.silenceStartTime = time.Now()
+		s.silenceStartTime.Store(nil)
+	} else {
+		s.silenceStartTime.CompareAndSwap(nil, new(time.Now()))
 	}
 	if err != nil || needsAudit && hasNewSilence && time.Since(s.unchangedTime) < auditDelay {
 		return err
@@ -127,7 +134,11 @@ func (r *reconciler) isRefillPending(volumes []volumeclient.NodeStatus) (bool, e
 // isAuditPending reports whether the site may lack a listed copy in the tree at treePath.
 func (r *reconciler) isAuditPending(ctx context.Context, volumes []volumeclient.NodeStatus, treePath string) (bool, error) {
 	identity, err := r.readStorageIdentity(volumes)
-	if needsAudit, _ := r.compareWithAudited(identity); needsAudit || err != nil {
+	var mayNeedAudit bool
+	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
+		mayNeedAudit = identity.mayNeedAudit(checkpoint, r.getSilenceDuration())
+	})
+	if mayNeedAudit || err != nil {
 		return true, err
 	}
 	// A pass misses a task that starts and fails while it reads. The second finds the retry of that task.

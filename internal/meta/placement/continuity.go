@@ -6,6 +6,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
@@ -71,6 +72,13 @@ func (i storageIdentity) compareWith(checkpoint *pb.PlacementCheckpoint) (needsA
 		}
 	}
 	return false, restartedMachine
+}
+
+// mayNeedAudit is compareWith that also counts a silence of less than auditDelay. That volume
+// may already run again on an empty disk, while its connection waits to be redialed.
+func (i storageIdentity) mayNeedAudit(checkpoint *pb.PlacementCheckpoint, silenceDuration time.Duration) bool {
+	needsAudit, _ := i.compareWith(checkpoint)
+	return needsAudit || i.hasNewSilence(checkpoint) && silenceDuration < auditDelay
 }
 
 // hasNewSilence reports whether a volume is silent that was not when the last audit was scheduled.

@@ -105,6 +105,15 @@ func TestOnlyTheInterruptionOfOneMachineOfARedundantSiteNeedsNoAudit(t *testing.
 	}
 }
 
+func TestVolumeThatHasJustFallenSilentMayNeedAnAudit(t *testing.T) {
+	s := newContinuitySite(3)
+	require.False(t, s.mayNeedAudit(s.checkpoint, 0))
+	s.volumes[0].Status = nil
+	require.False(t, s.pollVolumes())
+	require.True(t, s.mayNeedAudit(s.checkpoint, 0))
+	require.False(t, s.mayNeedAudit(s.checkpoint, auditDelay))
+}
+
 func TestResidencyNeedsASweepOfTheWholeStoreOnlyAfterAPossibleMissedDeletion(t *testing.T) {
 	const revision = 5
 	s := newContinuitySite(3)

@@ -45,6 +45,7 @@ type reconciler struct {
 	// Each of these is a core.LocationSet.
 	fullPeers, reservedPeers atomic.Uint64
 	secondsUntilFull         atomic.Uint64
+	silenceStartTime         atomic.Pointer[time.Time] // Nil unless storageIdentity.hasNewSilence.
 
 	// These make every task of tableRetry and of tableAudit due at once.
 	isRetryDue, isAuditRetryDue atomic.Bool
