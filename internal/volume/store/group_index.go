@@ -133,7 +133,7 @@ func (s *Store) IsCompactionBehind() bool {
 }
 
 func (g *group) migrateBatch() error {
-	if g.tracking.HasGroupIndex {
+	if g.tracking.HasGroupIndex || !g.tracksChanges { // A group that began before the raise would not index its later requests.
 		return nil
 	}
 	infos, hasMore, err := listInfos(g.batch, encodeCopyKey(Key{ID: g.tracking.MigrationCursor}), migrationBatchSize)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	mathrand "math/rand/v2"
 	"slices"
@@ -92,6 +93,15 @@ func TestMigrationResumesAfterEveryCrashAmongOtherChanges(t *testing.T) {
 		require.Equal(t, changeCount, s.GetChangeCount())
 	}
 	require.Greater(t, crashCount, 2)
+	requireConsistentGroupIndex(t, s)
+}
+
+func TestMigrationSkipsACommitThatBeganBeforeTheRaise(t *testing.T) {
+	s := openStore(t, vfs.NewMem(), memoryDirectory)
+	require.NoError(t, s.submitRequest(&request{stage: func(g *group) error {
+		return errors.Join(s.RaiseClusterVersion(core.ClusterVersion5), g.migrateBatch(), g.addCopy(&request{}, newTestCopy(10)))
+	}}))
+	completeGroupIndex(t, s)
 	requireConsistentGroupIndex(t, s)
 }
 
