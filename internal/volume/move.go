@@ -2,8 +2,10 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -19,6 +21,9 @@ import (
 // maxMovesPerReceiver is shared by the site's volumes, but each may send one. All of them send to an added volume.
 const maxMovesPerReceiver = 32
 
+// errOtherMovePending means that a surplus fragment has been sent, and that its deletion waits for a move which another volume may have postponed.
+var errOtherMovePending = errors.New("a surplus fragment is kept until another volume has moved its fragment of the stripe")
+
 // moveBatch is what the moves of one batch of copies share.
 type moveBatch struct {
 	held          holdings
@@ -30,6 +35,8 @@ type moveBatch struct {
 	// chunk, which under limiter can take days, this volume's copy would otherwise have to stay.
 	writesWholeStripes bool
 	slotsByPeer        sync.Map // From a receiver's *peers.Peer to a *semaphore.Weighted of slotCount.
+	// awaitsOtherMove stands for errOtherMovePending, which must not hide the errors of the batch's other moves.
+	awaitsOtherMove atomic.Bool
 }
 
 func (s *server) newMoveBatch(held holdings) *moveBatch {
@@ -72,8 +79,20 @@ func (s *server) rebalanceCopy(ctx context.Context, initial plan, batch *moveBat
 		case !s.isSurplus(p) || slices.ContainsFunc(p.targets, func(target holding) bool { return target.peer.IsDown() }):
 			return nil // The return of a volume, or the end of repair_delay, starts another pass.
 		}
-		return s.deleteIfSurplus(ctx, p)
+		if err = s.deleteIfSurplus(ctx, p); err != nil && !batch.writesWholeStripes && s.hasOtherPendingMove(ctx, p, batch.held) {
+			batch.awaitsOtherMove.Store(true)
+			return nil
+		}
+		return err
 	}
+}
+
+// hasOtherPendingMove reports whether a target of p lacks another fragment than that of p, and all those that lack theirs have a sender in held.
+func (s *server) hasOtherPendingMove(ctx context.Context, p plan, held holdings) bool {
+	lacking, volumes := p.listLacking(s.queryTargets(ctx, []plan{p})), s.network.List(s.node.Site)
+	return len(lacking) > 0 && !p.isConversion() && !slices.ContainsFunc(lacking, func(target holding) bool {
+		return target.Fragment == p.Fragment || held.hasCovering(target, p.Stamp) || !held.hasSender(volumes, target, p.Stamp)
+	})
 }
 
 // hasCopy is false for a copy that was deleted after its batch was listed.

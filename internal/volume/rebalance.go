@@ -160,9 +160,10 @@ func (s *server) rebalanceDisk(ctx context.Context) error {
 	return err
 }
 
-// isLastingFailure reports whether err is a problem of its own in `status`, which another pass cannot end.
+// isLastingFailure reports whether err leaves this volume nothing to send. It is then a problem
+// of its own in `status`, which another pass cannot end, or the work of another volume.
 func isLastingFailure(err error) bool {
-	return errors.Is(err, errDeletionRefused) || slices.Contains([]core.ErrorKind{core.KindCorrupt, core.KindChunkMissing}, core.GetKind(err))
+	return errors.Is(err, errDeletionRefused) || errors.Is(err, errOtherMovePending) || slices.Contains([]core.ErrorKind{core.KindCorrupt, core.KindChunkMissing}, core.GetKind(err))
 }
 
 // planRebalancing keeps each copy's layout, unless its conversion lacks only the deletion. Repairing it would undo that.
@@ -211,7 +212,11 @@ func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) (isBal
 	batch := s.newMoveBatch(held)
 	// Both holders of a whole chunk see that an added volume lacks it. The displaced one
 	// sends it in the first call, so the other usually finds it there in the second.
-	return false, cmp.Or(s.executePlans(ctx, surplus, batch), s.executePlans(ctx, incomplete, batch))
+	err = cmp.Or(s.executePlans(ctx, surplus, batch), s.executePlans(ctx, incomplete, batch))
+	if err == nil && batch.awaitsOtherMove.Load() {
+		err = errOtherMovePending
+	}
+	return false, err
 }
 
 // queryTargets returns what the targets of plans have of their chunks. It includes each planned copy that is itself a target.
