@@ -9,11 +9,32 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // listNonHolders returns the sorted names of the running volumes that are not among holders.
 func (c *testCluster) listNonHolders(holders []string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.servers)), func(name string) bool { return slices.Contains(holders, name) })
+}
+
+func TestBusySpareThatReplacesARemovedHolderMovesItsOtherFragment(t *testing.T) {
+	c, layout := startIndexedCluster(t, 7, 7), stripe.ChooseLayout(6)
+	chunk, holders := c.putChunk(layout, 0, 1)
+	c.stopVolume(holders[2])
+	c.setNodeStates(map[string]pb.NodeState{holders[2]: pb.NodeState_NODE_STATE_REMOVED})
+	spare := c.servers[c.listExpectedHolders(chunk, layout)[2]]
+	c.putFragment(spare.node.Name, chunk, layout.GetFragment(1), store.Stamp{})
+	c.deleteCopies(chunk, holders[1])
+
+	c.waitUntil("the repair of fragment 2", func() bool {
+		spare.busyTime.Record()
+		return c.servers[holders[0]].rebalanceDisk(t.Context()) == nil && len(spare.disk.listCopies(chunk.Chunk)) == 2
+	})
+	require.False(t, survivesLosses(c.listFragments(chunk), 2))
+	c.waitUntil("the stripe survives the loss of two machines", func() bool {
+		spare.busyTime.Record()
+		return spare.rebalanceDisk(t.Context()) == nil && survivesLosses(c.listFragments(chunk), 2)
+	})
 }
 
 func TestPostponedMoveDoesNotKeepTheRefillOfAnotherSparePending(t *testing.T) {
@@ -25,12 +46,11 @@ func TestPostponedMoveDoesNotKeepTheRefillOfAnotherSparePending(t *testing.T) {
 		c.deleteCopies(chunk, holders[1+index])
 	}
 	idle := c.servers[spares[0]] // The other spare runs no pass, as while its move is postponed.
-	idle.lastRebalance.Store(nil)
-	c.waitUntil("the move of fragment 1", func() bool {
+	c.waitUntil("the move of fragment 1, and a complete pass", func() bool {
+		idle.lastRebalance.Store(nil)
 		_ = idle.rebalanceDisk(t.Context()) // The deletion of the spare's copy waits for fragment 2.
-		return len(c.listFragments(chunk)[holders[1]]) == 1
+		return len(c.listFragments(chunk)[holders[1]]) == 1 && idle.lastRebalance.Load() != nil
 	})
-	require.NotNil(t, idle.lastRebalance.Load())
 	require.Contains(t, c.listFragments(chunk), spares[0])
 	c.waitForLayout(layout, chunk)
 }

@@ -75,6 +75,13 @@ func (s *server) isSurplus(p plan) bool {
 	return !slices.ContainsFunc(p.targets, func(target holding) bool { return s.isOwnCopy(p, target) })
 }
 
+// isMachineTargetOfOtherFragment reports whether this machine would have two fragments of the stripe of p unless its copy moves.
+func (s *server) isMachineTargetOfOtherFragment(p plan) bool {
+	return slices.ContainsFunc(p.targets, func(target holding) bool {
+		return target.peer.Node.Machine == s.node.Machine && target.Fragment != p.Fragment
+	})
+}
+
 func (s *server) isUnavailable(peer *peers.Peer) bool {
 	return s.network.IsInactive(peer) || s.isLost(peer)
 }
@@ -186,16 +193,18 @@ func (s *server) planRebalancing(ctx context.Context, infos []store.Info) ([]pla
 func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) (isBalanced bool, err error) {
 	plans, held := s.planRebalancing(ctx, infos)
 	s.keepFormerHolders(ctx, plans, held)
-	var surplus, incomplete []plan
+	var surplus, postponable, incomplete []plan
 	for _, p := range plans {
 		switch {
-		case s.isSurplus(p):
+		case s.isSurplus(p) && s.isMachineTargetOfOtherFragment(p):
 			surplus = append(surplus, p)
+		case s.isSurplus(p):
+			postponable = append(postponable, p)
 		case len(p.listLacking(held)) > 0 && s.isOwnCopy(p, p.listHeld(held)[0]): // All holders see what is missing, and the first one acts.
 			incomplete = append(incomplete, p)
 		}
 	}
-	if surplus = s.omitPostponed(surplus, held); len(surplus)+len(incomplete) == 0 {
+	if surplus = append(surplus, s.omitPostponed(postponable, held)...); len(surplus)+len(incomplete) == 0 {
 		return true, nil
 	}
 	var unsettledStripes []*pb.Chunk
