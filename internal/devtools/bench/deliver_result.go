@@ -128,6 +128,8 @@ func (r *publishRecorder) fillReport(report *DeliverReport) {
 }
 
 func (r *deliverRun) buildResult(renderDuration time.Duration) *DeliverResult {
+	r.wrongReads.mutex.Lock() // An abandoned read may still end.
+	defer r.wrongReads.mutex.Unlock()
 	return &DeliverResult{
 		Target: r.target, Offered: r.options, Directory: r.directory, RenderDuration: renderDuration,
 		WrongReads: r.wrongReads.counts, Publishes: r.publishes.outcomes, Load: r.load,

@@ -218,12 +218,22 @@ func (f *farmRun) receiveShot(ctx context.Context, site *siteState, clientIndex 
 	return shotOutcome{Verified: newSlowestResult(end, err), ReadDuration: time.Since(readStartTime)}
 }
 
-// verifyFrame reads nothing if ctx has ended.
+// verifyFrame reads nothing if ctx has ended. It abandons a read when ctx ends, because every worker's result waits for
+// the slowest worker's load, and an overloaded mount can block a call for minutes. A wrong read is recorded even then.
 func (f *farmRun) verifyFrame(ctx context.Context, site *siteState, clientIndex int, frame frameID, minGeneration uint64) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return f.readUntilCorrect(ctx, func() error { return f.readFrame(site, clientIndex, frame, minGeneration) })
+	result := make(chan error, 1)
+	go func() {
+		result <- f.readUntilCorrect(ctx, func() error { return f.readFrame(site, clientIndex, frame, minGeneration) })
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // lookUpNamedFrame checks that the frame which a manifest names has arrived, at the client whose directory is root.
