@@ -61,7 +61,7 @@ func (s *server) acquireRepairTurn(ctx context.Context, p plan, batch *moveBatch
 	return func() { batch.repairBytes.Release(int64(byteCount)) }, batch.repairBytes.Acquire(ctx, int64(byteCount))
 }
 
-// omitPostponed removes from surplus the recent fragments whose holder is lagging, or all recent ones while this volume is busy. The first holder
+// omitPostponed removes from surplus the recent fragments of stripes that a lagging holder lacks, or all recent ones while this volume is busy. The first holder
 // of such a stripe rebuilds any fragment that is lost. While a volume is lost or draining nothing waits, because its replacement may share a spare's machine.
 func (s *server) omitPostponed(surplus []plan, held holdings) []plan {
 	if slices.ContainsFunc(s.network.List(s.node.Site), s.isUnavailable) {
@@ -73,7 +73,9 @@ func (s *server) omitPostponed(surplus []plan, held holdings) []plan {
 		if !p.layout.IsCoded() || p.isConversion() || p.usesFormerHolders || !p.hasAllTargets() || !isRecent || len(p.listHeld(held)) == 0 {
 			return false
 		}
-		target := p.targets[p.Fragment.Index]
-		return !held.hasCovering(target, p.Stamp) && (isBusy || target.peer.IsLagging())
+		// The deletion of this copy needs every target, so it also waits for the other fragments that are postponed.
+		return slices.ContainsFunc(p.targets, func(target holding) bool {
+			return !held.hasCovering(target, p.Stamp) && (isBusy || target.peer.IsLagging())
+		})
 	})
 }
