@@ -54,3 +54,10 @@ The fixes were not timed one at a time, but the trace separates them. The first 
 
 Fewer round trips would mean fetching a shot on the evidence of one small frame, which every render task and every manifest of one frame also gives.
 The largest part is now the open of each frame on a busy site. That its barrier is the cost is inferred from the lookups of the same runs, and was not traced.
+
+# Real shots under `place_on`, on separate machines
+
+## Questions
+
+1. On 45 machines in three sites, with two volumes of the farthest site stopped for 60% of the time: what do the new backoff and
+   the substitutes each gain, and what does a reading machine gain from eight cores instead of four?

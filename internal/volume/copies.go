@@ -235,6 +235,9 @@ func (s *server) ReplicateChunk(ctx context.Context, request *pb.ReplicateChunkR
 	if err != nil {
 		return nil, err
 	}
+	if s.replicateAtSubstitute(ctx, source, request) {
+		return &pb.VolumeAcknowledgement{}, nil
+	}
 	return &pb.VolumeAcknowledgement{}, s.replicateChunk(ctx, source, target)
 }
 
@@ -254,7 +257,7 @@ func (s *server) replicateChunk(ctx context.Context, source chunkRange, target c
 	if target != s.location {
 		return s.network.sendCopyUnlessDown(ctx, route{location: target}, content, source.class)
 	}
-	if source.class != classDemand && source.class != classRepair {
+	if source.class != classDemand && source.class != classRepair && !s.canAvoidSlowDisks(source.length) {
 		if err := s.disk.backoff.waitForAdmission(ctx, source.length); err != nil {
 			return err
 		}

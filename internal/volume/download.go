@@ -23,6 +23,9 @@ func (s *server) downloadPiece(ctx context.Context, f *fetch) (core.Blocks, erro
 		result, err := s.network.siteClient.ReadOrRefer(ctx, f.encodeRequest(scopePrimary, f.getLocations()))
 		return result.Blocks, err
 	}
+	if blocks, ok := s.readFromSubstitute(ctx, f.getPromotedRange()); ok {
+		return blocks, nil
+	}
 	deadline := time.Now().Add(transientRetryDuration)
 	shouldRetry := func(err error) bool { return peers.IsTransient(err) && time.Now().Before(deadline) }
 	blocks, err := peers.Retry(ctx, shouldRetry, func() (core.Blocks, error) { return s.readFromLocations(ctx, f) })

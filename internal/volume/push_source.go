@@ -8,7 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/volume/push"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -60,7 +63,8 @@ func (s *server) planPush(content chunkCopy, origin core.Location, targets core.
 	var reachableBySource [core.LocationBucket + 1]core.LocationSet
 	reachableBySource[s.location] = reachable
 	for source := range (targets.With(origin) & reachable).All() {
-		if primary := s.network.FindPrimary(core.SiteID(source), content.ID[:]); primary != nil && !isFull(primary) {
+		// A site is asked at its primary, so one that has a substitute is no relay.
+		if primary, receiver := s.network.findPushReceiver(source, content.ID[:]); primary != nil && !isFull(primary) && (receiver == primary || source == origin) {
 			reachableBySource[source] = core.LocationSet(primary.GetStatus().GetReachableLocations())
 		}
 	}
@@ -73,17 +77,26 @@ func (s *server) planPush(content chunkCopy, origin core.Location, targets core.
 
 // offerChunk returns once target no longer needs this volume's copy.
 func (s *server) offerChunk(request *pb.OfferChunkRequest, target core.Location) {
-	primary := s.network.FindPrimary(core.SiteID(target), request.GetChunk().GetId())
+	primary, receiver := s.network.findPushReceiver(target, request.GetChunk().GetId())
 	if primary == nil {
 		return
 	}
+	if receiver != primary {
+		notice := proto.CloneOf(request)
+		notice.Substitute = receiver.Node.Name
+		go s.sendOffer(notice, primary)
+	}
+	s.sendOffer(request, receiver)
+}
+
+func (s *server) sendOffer(request *pb.OfferChunkRequest, peer *peers.Peer) {
 	ctx, cancel := context.WithTimeout(s.fetcher.lifetime, pushTimeout)
 	defer cancel()
-	ctx, cancel = primary.CancelOnSilence(ctx)
+	ctx, cancel = peer.CancelOnSilence(ctx)
 	defer cancel()
-	if _, err := primary.Control.OfferChunk(ctx, request); err != nil {
-		primary.StartProbe()
-		slog.Debug("a push has failed, so pre-sync will fetch the chunk", "volume", primary.Node.Name, "error", err)
+	if _, err := peer.Control.OfferChunk(ctx, request); err != nil {
+		peer.StartProbe()
+		slog.Debug("a push has failed, so pre-sync will fetch the chunk", "volume", peer.Node.Name, "error", err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/volume/push"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -28,21 +30,23 @@ const (
 
 var pushedChunks = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "shotfs_volume_pushed_chunks_total",
-	Help: "Pushes to one site: received, unneeded, declined or failed at the receiver, or skipped by a distributor without memory.",
+	Help: "Pushes to one site: received, unneeded, declined or failed at the receiver, substituted at a lagging primary, or skipped by a distributor without memory.",
 }, []string{"result"})
 
 // pushState is a volume's part in pushes.
 type pushState struct {
-	planner       push.Planner
-	outbox        *push.Outbox
-	inbox         *push.Inbox
-	arrivalMemory *semaphore.Weighted
+	planner        push.Planner
+	outbox         *push.Outbox
+	inbox          *push.Inbox
+	arrivalMemory  *semaphore.Weighted
+	substituteByID *lru.Cache[core.ChunkID, *peers.Peer]
 }
 
 // openPushState returns a state that holds at most three times linkMemory bytes.
 func openPushState(d *disk, linkMemory int64) (*pushState, error) {
 	inbox, err := push.OpenInbox(filepath.Join(d.node.DataDirectory, "pushed"), d.cache)
-	return &pushState{outbox: push.NewOutbox(2 * linkMemory), inbox: inbox, arrivalMemory: semaphore.NewWeighted(linkMemory)}, err
+	substituteByID, _ := lru.New[core.ChunkID, *peers.Peer](maxSubstitutionCount) // It fails only for a size below 1.
+	return &pushState{outbox: push.NewOutbox(2 * linkMemory), inbox: inbox, arrivalMemory: semaphore.NewWeighted(linkMemory), substituteByID: substituteByID}, err
 }
 
 // runPushCollections frees the pushed chunks that are no longer needed.
@@ -67,6 +71,9 @@ func (s *server) OfferChunk(ctx context.Context, request *pb.OfferChunkRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if request.GetSubstitute() != "" {
+		return &pb.VolumeAcknowledgement{}, s.recordSubstitute(request)
+	}
 	result, err := s.receivePush(ctx, newChunkRange(request.GetChunk(), sites, order.GetTrafficClass()), request, sources)
 	pushedChunks.WithLabelValues(result).Inc()
 	return &pb.VolumeAcknowledgement{}, err
@@ -80,12 +87,12 @@ func (s *server) listPushSources(ctx context.Context, request *pb.OfferChunkRequ
 		return nil, core.Errorf(core.KindInvalid, "got an offer from %q with source site %d and lease %#x, expected those of other sites", caller.Name, source, request.GetLease())
 	}
 	routes := []route{{caller.Site.Location(), distributor, scopeNode}}
-	primary := s.network.FindPrimary(core.SiteID(source), request.GetChunk().GetId())
+	primary, unlagged := s.network.findPushReceiver(source, request.GetChunk().GetId())
 	switch {
 	case source == caller.Site.Location() || primary == nil:
 		return routes, nil
-	case source == origin:
-		return append([]route{{source, primary, scopeSite}}, routes...), nil
+	case source == origin: // Any of its volumes can read the stripe.
+		return append([]route{{source, unlagged, scopeSite}}, routes...), nil
 	}
 	return append([]route{{source, primary, scopeNode}}, routes...), nil
 }

@@ -126,6 +126,53 @@ func TestSitePassesAPushedChunkOn(t *testing.T) {
 	require.Equal(t, core.KindInvalid, core.GetKind(c.offerChunk(newTestChunk(codedSize), core.LocationBucket, sel)))
 }
 
+// offerToSubstitute pushes a saved chunk to the second volume of its order at van, as for a lagging primary.
+func (c *testCluster) offerToSubstitute(chunk testChunk) (primary, substitute *server) {
+	distributor, names := c.getPrimary(mtl, chunk), c.rankVolumes(van, chunk)
+	content, err := newChunkCopy(chunk.Chunk, store.Stamp{}, chunk.data)
+	require.NoError(c.t, err)
+	distributor.pushes.outbox.AddChunk(content.ID, content.Blocks)
+	distributor.network.AdoptLagReport(core.SiteID(van), names[:1])
+	distributor.offerChunk(&pb.OfferChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(testLease), Order: newPushOrder(van), SourceSite: uint32(mtl)}, van)
+	return c.servers[names[0]], c.servers[names[1]]
+}
+
+// pushToSubstitute repeats offerToSubstitute with new chunks until it succeeds, since any heartbeat replaces the lag report.
+func (c *testCluster) pushToSubstitute() (chunk testChunk, primary, substitute *server) {
+	for deadline := time.Now().Add(time.Minute); ; {
+		require.True(c.t, time.Now().Before(deadline), "no push has reached a substitute")
+		c.waitForHeartbeats()
+		chunk = c.saveChunk(codedSize)
+		primary, substitute = c.offerToSubstitute(chunk)
+		source := newChunkRange(chunk.Chunk, core.AllLocations, classPush)
+		if substitute.disk.cache.GetBlocks(chunk.Chunk) == source.getBlocks() && primary.findSubstitute(source) != nil && !source.getLocations().Contains(van) {
+			return chunk, primary, substitute
+		}
+	}
+}
+
+func TestLaggingPrimaryForwardsToItsSubstitute(t *testing.T) {
+	c := startCodedCluster(t, 3, 6)
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED)
+	administrator := c.newAdministrator(van)
+	// A busy machine can make any volume look silent, which rightly causes a second transfer.
+	for deadline, isForwarded := time.Now().Add(time.Minute), false; !isForwarded; {
+		require.True(t, time.Now().Before(deadline), "each chunk has crossed the WAN twice")
+		read, _, _ := c.pushToSubstitute()
+		replicated, primary, _ := c.pushToSubstitute()
+		receivedBytes := c.countReceivedBytes(van) - c.getReceivedBytes(van, van)
+		require.NoError(t, c.checkRead(van, read))
+		require.NoError(t, administrator.Replicate(t.Context(), replicated.Chunk, core.AllLocations, van, classPush))
+		require.NotEmpty(t, c.listHolders(van, replicated))
+		isForwarded = c.countReceivedBytes(van)-c.getReceivedBytes(van, van) == receivedBytes && primary.disk.cache.GetBlocks(replicated.Chunk) == 0
+	}
+
+	chunk, _, substitute := c.pushToSubstitute()
+	c.stopVolume(substitute.node.Name)
+	require.NoError(t, c.checkRead(van, chunk))
+	require.NoError(t, administrator.Replicate(t.Context(), chunk.Chunk, core.AllLocations, van, classPush))
+}
+
 func TestReadThatJoinedAFailedPushFetchesTheChunkItself(t *testing.T) {
 	c := startCodedCluster(t, 3, 1)
 	chunk := c.saveChunk(codedSize)

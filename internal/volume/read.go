@@ -97,7 +97,7 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 	if scope >= scopeRelay {
 		return s.servePiece(ctx, r, scope, send)
 	}
-	r.viaPrimary = scope == scopeGlobal && slices.IndexFunc(s.network.RankByHealth(s.node.Site, r.chunk.GetId()), s.network.isSelf) != 0
+	r.viaPrimary = scope == scopeGlobal && slices.IndexFunc(s.network.RankByHealth(s.node.Site, r.chunk.GetId()), s.network.isSelf) != 0 && !s.pushes.inbox.HasChunk(r.getID())
 	if scope == scopeGlobal && !r.viaPrimary {
 		s.mirrorIfHot(ctx, r)
 	}

@@ -11,6 +11,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -175,7 +176,7 @@ func newAccessRules() transport.Rules {
 		pb.Volume_ConfirmChunks_FullMethodName:    clients,
 		pb.Volume_DiscardChunks_FullMethodName:    {SameSite: clients.SameSite, AnySite: volumes, IsWrite: true},
 		pb.Volume_GetVolumeStatus_FullMethodName:  clients,
-		pb.Volume_ReplicateChunk_FullMethodName:   {SameSite: managers},
+		pb.Volume_ReplicateChunk_FullMethodName:   {SameSite: slices.Concat(managers, volumes)},
 		pb.Volume_ReplicateBatch_FullMethodName:   {SameSite: managers},
 		pb.Volume_ReadBatch_FullMethodName:        {AnySite: volumes},
 		pb.Volume_ReadFragment_FullMethodName:     {SameSite: volumes},

@@ -435,6 +435,7 @@ type OfferChunkRequest struct {
 	Lease         uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	Order         *PushOrder             `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
 	SourceSite    uint32                 `protobuf:"varint,4,opt,name=source_site,json=sourceSite,proto3" json:"source_site,omitempty"` // To fetch from: the caller's, the writer's, or one that has been offered the chunk.
+	Substitute    string                 `protobuf:"bytes,5,opt,name=substitute,proto3" json:"substitute,omitempty"`                    // If set, this volume of the same site has been offered the chunk instead, and the receiver only records that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +496,13 @@ func (x *OfferChunkRequest) GetSourceSite() uint32 {
 		return x.SourceSite
 	}
 	return 0
+}
+
+func (x *OfferChunkRequest) GetSubstitute() string {
+	if x != nil {
+		return x.Substitute
+	}
+	return ""
 }
 
 type SaveChunkResponse struct {
@@ -2412,6 +2420,7 @@ type VolumeStatus struct {
 	StoreProgress             *StoreProgress         `protobuf:"bytes,120,opt,name=store_progress,json=storeProgress,proto3" json:"store_progress,omitempty"`                                               // Only with with_links, and from cluster version 5.
 	UsesPlacementGroups       bool                   `protobuf:"varint,90,opt,name=uses_placement_groups,json=usesPlacementGroups,proto3" json:"uses_placement_groups,omitempty"`
 	LaggingVolumes            []string               `protobuf:"bytes,91,rep,name=lagging_volumes,json=laggingVolumes,proto3" json:"lagging_volumes,omitempty"`         // Those of its site that this volume finds lagging or suspects.
+	HasSlowDisk               bool                   `protobuf:"varint,130,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`              // Its saves have recently waited in a standing queue at its disk.
 	StampBackupError          string                 `protobuf:"bytes,80,opt,name=stamp_backup_error,json=stampBackupError,proto3" json:"stamp_backup_error,omitempty"` // Why the state directory lacks a stamp that shows offline mode or unreplicated saves.
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
@@ -2615,6 +2624,13 @@ func (x *VolumeStatus) GetLaggingVolumes() []string {
 	return nil
 }
 
+func (x *VolumeStatus) GetHasSlowDisk() bool {
+	if x != nil {
+		return x.HasSlowDisk
+	}
+	return false
+}
+
 func (x *VolumeStatus) GetStampBackupError() string {
 	if x != nil {
 		return x.StampBackupError
@@ -2764,13 +2780,16 @@ const file_volume_proto_rawDesc = "" +
 	"\tPushOrder\x12\x14\n" +
 	"\x05sites\x18\x01 \x01(\x04R\x05sites\x12<\n" +
 	"\rtraffic_class\x18\x02 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\x12-\n" +
-	"\x12residency_revision\x18\x03 \x01(\x04R\x11residencyRevision\"\x9e\x01\n" +
+	"\x12residency_revision\x18\x03 \x01(\x04R\x11residencyRevision\"\xbe\x01\n" +
 	"\x11OfferChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12*\n" +
 	"\x05order\x18\x03 \x01(\v2\x14.shotfs.v1.PushOrderR\x05order\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"z\n" +
+	"sourceSite\x12\x1e\n" +
+	"\n" +
+	"substitute\x18\x05 \x01(\tR\n" +
+	"substitute\"z\n" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x01(\x04R\tlocations\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\bR\x06queued\x12/\n" +
@@ -2940,7 +2959,7 @@ const file_volume_proto_rawDesc = "" +
 	"\fis_congested\x18\x01 \x01(\bR\visCongested\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\x8f\t\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\xb4\t\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -2967,7 +2986,8 @@ const file_volume_proto_rawDesc = "" +
 	"\x0elast_rebalance\x18+ \x01(\v2\x1a.shotfs.v1.RebalanceRecordR\rlastRebalance\x12?\n" +
 	"\x0estore_progress\x18x \x01(\v2\x18.shotfs.v1.StoreProgressR\rstoreProgress\x122\n" +
 	"\x15uses_placement_groups\x18Z \x01(\bR\x13usesPlacementGroups\x12'\n" +
-	"\x0flagging_volumes\x18[ \x03(\tR\x0elaggingVolumes\x12,\n" +
+	"\x0flagging_volumes\x18[ \x03(\tR\x0elaggingVolumes\x12#\n" +
+	"\rhas_slow_disk\x18\x82\x01 \x01(\bR\vhasSlowDisk\x12,\n" +
 	"\x12stamp_backup_error\x18P \x01(\tR\x10stampBackupErrorB\x1f\n" +
 	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +
 	"\x10\v\"\xa4\x01\n" +

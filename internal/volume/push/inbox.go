@@ -135,6 +135,13 @@ func (i *Inbox) BeginArrival(arrival Arrival, pendingLimit int64) (end func()) {
 	return end
 }
 
+// HasChunk reports whether the chunk with id is arriving, or has arrived and has not been freed.
+func (i *Inbox) HasChunk(id core.ChunkID) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.entryByID[id] != nil
+}
+
 func (i *Inbox) hasEntry(expected *entry) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
