@@ -120,7 +120,7 @@ func (fs *fileSystem) countChange(open *openFile, record func(count uint64), cha
 
 // changeDraft calls change, by which thread changes the content through handle.
 func (fs *fileSystem) changeDraft(handle *fileHandle, thread uint32, kind changeKind, change func() error) error {
-	open, process := handle.open, proc.GetProcessID(thread)
+	open, process := handle.open, proc.GetProcessIDWithGuess(thread, handle.opener)
 	fs.getPages(open.node).RecordChange()
 	if err := fs.getFailure(handle); err != nil {
 		return err

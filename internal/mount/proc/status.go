@@ -166,6 +166,15 @@ func GetProcessID(thread uint32) uint32 {
 	return process
 }
 
+// GetProcessIDWithGuess is GetProcessID that first tries expectedProcess, which may be zero. Processes
+// that write at the same time would otherwise replace each other's latest result at every call.
+func GetProcessIDWithGuess(thread, expectedProcess uint32) uint32 {
+	if IsThreadOf(expectedProcess, thread) {
+		return expectedProcess
+	}
+	return GetProcessID(thread)
+}
+
 // ListDescendants returns up to maxCount descendants of process, children first.
 func ListDescendants(process uint32, maxCount int) []uint32 {
 	processes := []uint32{process}
