@@ -130,7 +130,7 @@ func TestExamplePlansLoad(t *testing.T) {
 	}
 	_, err := loadExample("studio.yaml", 0)
 	require.NoError(t, err)
-	_, err = loadExample("ruled-shots.yaml", 251)
+	_, err = loadExample("ruled-shots.yaml", 200)
 	require.NoError(t, err)
 	_, err = loadExample("real-peak.yaml", 250)
 	require.ErrorContains(t, err, "251 machines, but 250 hosts")
