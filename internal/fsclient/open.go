@@ -60,7 +60,7 @@ func (c *Client) Open(ctx context.Context, entry *Entry, options OpenOptions) (*
 	if removal := c.nameChanges.findRemoval(entry); removal != nil && options.Write && options.NeedsExistingFile != nil && options.NeedsExistingFile() {
 		file.concurrentRemoval = removal
 	}
-	if err := c.checkPinnedResidency(ctx, entry); err != nil {
+	if err := c.recheckResidency(ctx, entry); err != nil {
 		file.releaseResources()
 		return nil, err
 	}

@@ -100,8 +100,8 @@ func (c *Client) readAllowedLocations(ctx context.Context, link Link) (core.Loca
 	return objective.Allowed, err
 }
 
-// checkPinnedResidency is checkResidency for an entry that has just been pinned. A purge may have missed that pin.
-func (c *Client) checkPinnedResidency(ctx context.Context, entry *Entry) (err error) {
+// recheckResidency is checkResidency for an entry that a purge may have missed: one that has just been pinned, or is not pinned.
+func (c *Client) recheckResidency(ctx context.Context, entry *Entry) (err error) {
 	if entry.index < c.purgeIndex.Load() {
 		entry, err = c.queryEntry(ctx, entry.Link, setChunkListing(metaclient.NewInodeQuery(entry.ID()), false))
 	}

@@ -114,7 +114,7 @@ func (r *readAhead) fetchPrediction(client *Client, entry *Entry, prediction pat
 	}
 	if len(prediction.Near)+len(prediction.Far) > 0 {
 		client.fetchToMemory(r.getContext(client), listPredictedRanges(prediction.Near))
-		client.fetchToSite(r.getContext(client), listPredictedRanges(prediction.Far))
+		client.fetchToSite(r.getContext(client), listPredictedRanges(prediction.Far), nil)
 	}
 }
 
@@ -187,17 +187,27 @@ func (c *Client) fetchToMemory(ctx context.Context, ranges []chunkcache.Range) {
 	}
 }
 
-// fetchToSite queues ranges to be brought over the WAN into the volumes' cache.
-func (c *Client) fetchToSite(ctx context.Context, ranges []chunkcache.Range) {
+// fetchToSite queues ranges to be brought over the WAN into the volumes' cache. unopened is the entry of their file, or nil if that is open.
+func (c *Client) fetchToSite(ctx context.Context, ranges []chunkcache.Range, unopened *Entry) {
 	var transfers []prefetch.Transfer
 	for _, r := range ranges {
 		if !c.isAtSite(r.Chunk) {
 			transfers = append(transfers, prefetch.Transfer{Sources: core.GetLocations(r.Chunk), Length: int64(r.Length), Run: func(ctx context.Context) {
-				logFetchError(c.volumes.PrefetchRange(ctx, r.Chunk, r.Allowed, r.Offset, r.Length))
+				logFetchError(c.prefetchRange(ctx, r, unopened))
 			}})
 		}
 	}
 	c.prefetches.AddTransfers(ctx, transfers)
+}
+
+// prefetchRange runs a transfer of fetchToSite. A purge waits only for open files, so a new residency rule may exclude unopened by now.
+func (c *Client) prefetchRange(ctx context.Context, r chunkcache.Range, unopened *Entry) error {
+	if unopened != nil {
+		if err := c.recheckResidency(ctx, unopened); err != nil {
+			return err
+		}
+	}
+	return c.volumes.PrefetchRange(ctx, r.Chunk, r.Allowed, r.Offset, r.Length)
 }
 
 // logFetchError only logs: the read that needs the bytes fetches them again and reports its own error.

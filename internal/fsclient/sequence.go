@@ -150,7 +150,7 @@ func (d directoryFetcher) FetchFiles(ctx context.Context, request sequence.Fetch
 		if byteCount*maxWindowFileCount <= d.client.getMemoryWindow() || request.MaxBytes > 0 {
 			d.client.fetchToMemory(ctx, listChunkRanges(entry, ranges...))
 		} else {
-			d.client.fetchToSite(ctx, listChunkRanges(entry, ranges...))
+			d.client.fetchToSite(ctx, listChunkRanges(entry, ranges...), entry)
 			if request.Parts == nil {
 				d.client.upcoming.appendFile(ctx, entry)
 			}
