@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/failpoint"
+	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -82,6 +83,12 @@ func (c *Client) CheckNewPath(path string) error {
 func (c *Client) CrossesResidency(sourcePath, destinationPath string, isDirectory bool) bool {
 	rules, _ := c.getPolicy()
 	return rules.CrossesResidency(sourcePath, destinationPath, isDirectory)
+}
+
+// GetRuleOwner returns the owner that the policy, as of the last barrier, gives a new directory, or zero. It does no I/O.
+func (c *Client) GetRuleOwner(directoryPath string) core.SiteID {
+	rules, _ := c.getPolicy()
+	return rules.Evaluate(directoryPath, policy.Attributes{IsDirectory: true}, 0).Owner
 }
 
 // HasLostLease reports whether the tree is known to be unpublishable.

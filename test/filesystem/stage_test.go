@@ -357,3 +357,14 @@ func testStagedResidency(t *testing.T, w workspace) {
 	w.b.requireContent(t, "tree/confined/f", content)
 	require.Empty(t, w.cluster.SearchDisks(t, harness.Contents{"f": []byte(content)}, "van"))
 }
+
+// TestStageWithOwnerRules has its own cluster, because testStagedResidency replaces the policy of TestStage.
+func TestStageWithOwnerRules(t *testing.T) {
+	w := createWorkspace(t, harness.StartCluster(t, newClusterOptions()))
+	w.cluster.Run(t, "policy", "apply", harness.WritePolicy(t,
+		fmt.Sprintf("match: /%s/tree/**, owner: lon", w.name), fmt.Sprintf("match: /%s/tree/*/lighting/**, owner: van", w.name)))
+	w.a.syncSite(t)
+	tree := w.a.startStage(t, "tree")
+	tree.runScript(t, "for shot in $(seq 20); do mkdir -p $shot/comp/v1 $shot/lighting/v1; echo $shot | tee $shot/comp/v1/f > $shot/lighting/v1/f; done")
+	tree.requireCommit(t, w)
+}

@@ -122,6 +122,10 @@ type entry struct {
 
 func (e entry) getEntryPath() string { return e.directory.getPath(e.entryName) }
 
+func (e entry) getParent() *node { return e.directory }
+
+func (e entry) getNode() *node { return e.node }
+
 func (c *commit) getLink(e entry) fsclient.Link {
 	return fsclient.Link{Parent: c.inodes[e.directory], Name: e.entryName}
 }
@@ -142,7 +146,7 @@ func (c *commit) run(ctx context.Context) error {
 	})
 	tasks.Go(func() error {
 		for _, level := range c.levels {
-			if err := c.submitBatches(taskContext, level, c.addCreation); err != nil {
+			if err := c.submitBatches(taskContext, c.groupByOwner(level, entry.getParent), c.addCreation); err != nil {
 				return err
 			}
 		}
@@ -151,14 +155,15 @@ func (c *commit) run(ctx context.Context) error {
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
-	if err := c.submitBatches(ctx, c.files, c.addCreation); err != nil {
+	if err := c.submitBatches(ctx, c.groupByOwner(c.files, entry.getParent), c.addCreation); err != nil {
 		return err
 	}
 	if err := c.createLinks(ctx, false); err != nil {
 		return err
 	}
 	// Creating the entries has changed the times of their directories.
-	if err := c.submitBatches(ctx, append(slices.Concat(c.levels...), entry{node: c.root}), c.addDirectoryAttributes); err != nil {
+	directories := append(slices.Concat(c.levels...), entry{node: c.root})
+	if err := c.submitBatches(ctx, c.groupByOwner(directories, entry.getNode), c.addDirectoryAttributes); err != nil {
 		return err
 	}
 	return c.destination.Publish(ctx)
@@ -255,23 +260,40 @@ func (c *commit) uploadFile(ctx context.Context, file entry, isIncomplete bool) 
 	return nil
 }
 
-// submitBatches calls add for each of entries. add returns the part of the batch that it has appended.
-func (c *commit) submitBatches(ctx context.Context, entries []entry, add func(*pb.CreateEntries, entry) proto.Message) error {
+// groupByOwner divides entries by the site that an owner rule gives the result of getDirectory.
+// A batch for directories of several sites would have to borrow them, one per round trip.
+func (c *commit) groupByOwner(entries []entry, getDirectory func(entry) *node) map[core.SiteID][]entry {
+	entriesByOwner := map[core.SiteID][]entry{}
+	var directory *node
+	var owner core.SiteID
+	for _, e := range entries {
+		if next := getDirectory(e); next != directory {
+			directory, owner = next, c.table.client.GetRuleOwner(next.getPath())
+		}
+		entriesByOwner[owner] = append(entriesByOwner[owner], e)
+	}
+	return entriesByOwner
+}
+
+// submitBatches calls add for each entry. add returns the part of the batch that it has appended.
+func (c *commit) submitBatches(ctx context.Context, entriesByOwner map[core.SiteID][]entry, add func(*pb.CreateEntries, entry) proto.Message) error {
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.SetLimit(batchConcurrency)
-	for len(entries) > 0 && taskContext.Err() == nil {
-		batch, count := &pb.CreateEntries{}, 0
-		for size := 0; count < min(len(entries), maxBatchCount) && size < maxBatchSize; count++ {
-			size += proto.Size(add(batch, entries[count]))
-		}
-		entries = entries[count:]
-		tasks.Go(func() error {
-			err := c.destination.CreateEntries(taskContext, batch)
-			if err == nil {
-				c.recordProgress()
+	for _, entries := range entriesByOwner {
+		for len(entries) > 0 && taskContext.Err() == nil {
+			batch, count := &pb.CreateEntries{}, 0
+			for size := 0; count < min(len(entries), maxBatchCount) && size < maxBatchSize; count++ {
+				size += proto.Size(add(batch, entries[count]))
 			}
-			return err
-		})
+			entries = entries[count:]
+			tasks.Go(func() error {
+				err := c.destination.CreateEntries(taskContext, batch)
+				if err == nil {
+					c.recordProgress()
+				}
+				return err
+			})
+		}
 	}
 	if err := tasks.Wait(); err != nil {
 		return err
