@@ -100,8 +100,19 @@ func (c *Client) lookUpWithDrafts(link Link, lookUpCommitted func() (*Entry, err
 
 // GetEntry returns an inode by its ID, as of a new barrier.
 func (c *Client) GetEntry(ctx context.Context, id core.InodeID) (*Entry, error) {
-	drafts := c.drafts.findByInode(id)
-	committed, err := c.queryEntry(ctx, Link{}, abridgeChunks(metaclient.NewInodeQuery(id)))
+	return c.getEntryWithDrafts(ctx, abridgeChunks(metaclient.NewInodeQuery(id)))
+}
+
+// GetAttributes is GetEntry for a caller that does not open the result. It succeeds even if the current version is hidden at this site.
+func (c *Client) GetAttributes(ctx context.Context, id core.InodeID) (*Entry, error) {
+	query := setChunkListing(metaclient.NewInodeQuery(id), false)
+	query.AttributesOnly = true
+	return c.getEntryWithDrafts(ctx, query)
+}
+
+func (c *Client) getEntryWithDrafts(ctx context.Context, query *pb.Query) (*Entry, error) {
+	drafts := c.drafts.findByInode(core.InodeID(query.GetGetInode()))
+	committed, err := c.queryEntry(ctx, Link{}, query)
 	if entry := overlayDrafts(drafts, committed); err == nil || core.IsNotFound(err) && entry != nil {
 		return entry, nil
 	}

@@ -26,6 +26,9 @@ type versionRefusal struct {
 
 // checkAnswer fails if the answer to query has a version that site must not show yet.
 func (g *versionGate) checkAnswer(view *namespace.View, site core.SiteID, query *pb.Query, answer *pb.Answer) error {
+	if query.GetAttributesOnly() && query.GetOmitChunks() {
+		return nil
+	}
 	exclusionID, err := view.GetExclusionID(site)
 	if err != nil || exclusionID == 0 {
 		return err

@@ -85,7 +85,7 @@ func (fs *fileSystem) refreshAttributes(thread uint32, n *node, maxAge time.Dura
 	fs.runLocked(func() { grants = fs.acquireAttributeGrantsLocked(n) })
 	ctx, cancel := fs.withCaller(thread)
 	defer cancel()
-	entry, err := fs.client.GetEntry(ctx, core.InodeID(inode.GetId()))
+	entry, err := fs.client.GetAttributes(ctx, core.InodeID(inode.GetId()))
 	if core.IsNotFound(err) {
 		entry = &fsclient.Entry{Inode: proto.CloneOf(inode)}
 		entry.Inode.LinkCount = 0

@@ -523,9 +523,10 @@ type Query struct {
 	//	*Query_SnapshotsWithin
 	//	*Query_SnapshotUsage
 	Query          isQuery_Query `protobuf_oneof:"query"`
-	OmitChunks     bool          `protobuf:"varint,10,opt,name=omit_chunks,json=omitChunks,proto3" json:"omit_chunks,omitempty"`             // Versions come without their chunk lists.
-	AbridgesChunks bool          `protobuf:"varint,50,opt,name=abridges_chunks,json=abridgesChunks,proto3" json:"abridges_chunks,omitempty"` // An inode with thousands of chunks may come without them.
-	Snapshot       uint64        `protobuf:"varint,100,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                  // Unless zero, this snapshot answers a lookup, get_inode, list, get_paths or resolve.
+	OmitChunks     bool          `protobuf:"varint,10,opt,name=omit_chunks,json=omitChunks,proto3" json:"omit_chunks,omitempty"`              // Versions come without their chunk lists.
+	AbridgesChunks bool          `protobuf:"varint,50,opt,name=abridges_chunks,json=abridgesChunks,proto3" json:"abridges_chunks,omitempty"`  // An inode with thousands of chunks may come without them.
+	Snapshot       uint64        `protobuf:"varint,100,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                   // Unless zero, this snapshot answers a lookup, get_inode, list, get_paths or resolve.
+	AttributesOnly bool          `protobuf:"varint,110,opt,name=attributes_only,json=attributesOnly,proto3" json:"attributes_only,omitempty"` // With omit_chunks: the caller does not open the version, so one that an exclusion hides is not refused.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -721,6 +722,13 @@ func (x *Query) GetSnapshot() uint64 {
 		return x.Snapshot
 	}
 	return 0
+}
+
+func (x *Query) GetAttributesOnly() bool {
+	if x != nil {
+		return x.AttributesOnly
+	}
+	return false
 }
 
 type isQuery_Query interface {
@@ -2488,7 +2496,7 @@ const file_meta_proto_rawDesc = "" +
 	"has_quotas\x18Z \x01(\bR\thasQuotas\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xfe\x06\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xa7\a\n" +
 	"\x05Query\x12)\n" +
 	"\x06lookup\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkH\x00R\x06lookup\x12\x1d\n" +
 	"\tget_inode\x18\x02 \x01(\x04H\x00R\bgetInode\x12*\n" +
@@ -2511,7 +2519,8 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"omitChunks\x12'\n" +
 	"\x0fabridges_chunks\x182 \x01(\bR\x0eabridgesChunks\x12\x1a\n" +
-	"\bsnapshot\x18d \x01(\x04R\bsnapshotB\a\n" +
+	"\bsnapshot\x18d \x01(\x04R\bsnapshot\x12'\n" +
+	"\x0fattributes_only\x18n \x01(\bR\x0eattributesOnlyB\a\n" +
 	"\x05query\"\x87\x01\n" +
 	"\tListQuery\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
