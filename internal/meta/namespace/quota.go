@@ -105,17 +105,31 @@ func (v *View) getVersionGrowth(node *inode, effect *pb.VersionEffect) (growth c
 	switch {
 	case node == nil:
 	case effect.GetMergedTail() != nil:
-		growth.byteCount -= int64(effect.GetMergedTail().GetLength())
+		growth.byteCount -= v.countReleasedBytes(node, v.loadRemovedExtents(node, effect))
 	case node.FirstDisposableVersion == 0:
 		growth.fileCount++
 	default:
 		if removed := v.loadRemovedExtents(node, effect); node.canDisposeOf(removed) {
-			for _, e := range removed {
-				growth.byteCount -= int64(e.Chunk.Length)
-			}
+			growth.byteCount -= v.countReleasedBytes(node, removed)
 		}
 	}
 	return growth
+}
+
+// countReleasedBytes returns the length of those of the expiring current extents that no snapshot holds, or will hold after planPreservation.
+func (v *View) countReleasedBytes(node *inode, expiring []extent) (byteCount int64) {
+	if settings := v.loadSettings(); settings.SnapshotCount > 0 && node.isLinked() {
+		if _, isNeeded := v.chooseHolder(node, epochRange{node.SnapshotEpoch, settings.SnapshotEpoch}); isNeeded {
+			return 0
+		}
+	}
+	isPreserved := func(key *pb.StoredExtentKey) bool { return key.LastVersion&preservedExtentBit != 0 }
+	for _, e := range expiring {
+		if node.PreservedStateCount == 0 || !slices.ContainsFunc(v.findChunk(e.Chunk.Id).GetExtents(), isPreserved) {
+			byteCount += int64(e.Chunk.Length)
+		}
+	}
+	return byteCount
 }
 
 // checkQuotas refuses the planned record if it adds to a tree that is then above a limit. So a change that
