@@ -103,6 +103,20 @@ func TestSiteLostDuringItsDrainLeavesNoDanglingName(t *testing.T) {
 	require.Equal(t, 1, core.GetLocations(chunk).Len())
 }
 
+func TestSiteIsNotAddedBehindABacklog(t *testing.T) {
+	s := newScenario(t)
+	heal := s.beginOfflineMode(s.lon)
+	chunk := s.lon.saveFile("frame.exr")
+	heal()
+	_, err := s.lon.executeMutation(&pb.Mutation{Operation: &pb.Mutation_AddSite{AddSite: &pb.AddSite{Site: 5, Name: "site5"}}})
+	s.lon.copyFromBacklog(chunk)
+	require.ErrorContains(t, err, "1 chunks await their second copy")
+
+	added := s.addSite()
+	s.runFor(catchUpDuration + outageDuration)
+	require.True(t, added.isServing())
+}
+
 func TestOfflineModeEndsWhileTheSiteKeepsSaving(t *testing.T) {
 	s := newScenario(t)
 	heal := s.beginOfflineMode(s.mum)

@@ -223,6 +223,10 @@ func (p *planner) planAddSite(request *pb.AddSite) error {
 	if site := p.findSite(core.SiteID(request.GetSite())).GetInfo(); site != nil && !site.Retired && site.Name == request.GetName() {
 		return nil
 	}
+	// The new site could take the deferred copy of a record that a peer imports before the addition.
+	if err := p.checkBacklogIsEmpty(); err != nil && p.getActiveSites().Len() > 1 && p.hasClusterVersion(core.ClusterVersion5) {
+		return err
+	}
 	p.addEffect(&pb.Effect{Change: &pb.Effect_AddSite{AddSite: request}})
 	if err := checkNewSite(p.listSites(), request.GetSite(), request.GetName()); err != nil || !p.hasClusterVersion(core.ClusterVersion4) {
 		return err
