@@ -56,8 +56,8 @@ A third of the seeds use offline mode and a quarter the bucket's fences; chunks 
 each version that a client could open must have every listed copy.
 
 Seeds 1 to 600 and 10,001 to 10,450 ran. They changed exclusions 25,000 times, and the checks met 13,600 references to a deleted copy, all of them hidden. All pass but 10,038, in which the chunk in question was never deleted.
-There a site in offline mode adds a new site, and a peer imports a record whose second copy it cannot see. By the trace, that copy is at the new site, whose addition follows the record. That cause was not confirmed, and is not fixed.
-Seed numbers hold for one build only. Snapshots are covered by one scenario, not by these seeds.
+There a site in offline mode adds a new site, and a peer imports a record whose second copy it cannot see. That was [a defect of offline mode](bugs/deferred_copy_at_a_site_that_is_added_later.md).
+Seed numbers hold for one build only. Snapshots are covered by one scenario, and by later seeds with `-combined`, which checks the copies of every file in a snapshot too.
 
 | Deliberate break | Seeds of 20 that fail | Scenario tests that fail |
 | --- | --- | --- |

@@ -156,5 +156,36 @@ func (s *site) checkExclusionCommand(command *pb.Command, result *namespace.Resu
 	mayShowMore := command.GetRecovery() != nil || command.GetImport() != nil && (result.ControlChanged || s.isExcluded())
 	if mayShowMore && !s.retiring && !s.outdated && s.isServing() {
 		s.checkCopies()
+		s.checkSnapshotCopies()
 	}
+}
+
+// checkSnapshotCopies checks that each version that a client could open in a snapshot has every listed copy.
+func (s *site) checkSnapshotCopies() {
+	for _, complete := range slices.DeleteFunc(s.listSnapshots(), (*pb.Snapshot).GetPending) {
+		snapshot, err := s.getView().OpenSnapshot(complete.Id)
+		s.checkError(err)
+		for pending := []core.InodeID{snapshot.GetDirectory()}; len(pending) > 0 && s.violation == nil; pending = pending[1:] {
+			entries, _, err := snapshot.ListEntries(pending[0], nil, core.MaxListCount, namespace.DetailChunks)
+			s.checkError(err)
+			for _, entry := range entries {
+				switch inode := entry.GetInode(); {
+				case core.IsDirectory(inode):
+					pending = append(pending, core.InodeID(inode.GetId()))
+				case !slices.ContainsFunc(inode.GetVersion().GetChunks(), s.lacksListedCopy):
+				case s.isHidden(inode.GetId(), inode.GetVersion()):
+					s.counts["hidden snapshot of a deleted copy"]++
+				default:
+					s.failf("site %d shows inode %d in snapshot %d, although a listed copy of %v is deleted", s.id, inode.GetId(), complete.Nonce, inode.GetVersion())
+				}
+			}
+		}
+	}
+}
+
+// lacksListedCopy ignores a chunk with inline bytes, and the sites that have lost their volumes.
+func (s *simulation) lacksListedCopy(chunk *pb.Chunk) bool {
+	return !hasInlineBytes(chunk) && slices.ContainsFunc(slices.Collect(core.GetLocations(chunk).All()), func(location core.Location) bool {
+		return s.copies[copyKey{location, string(chunk.GetId())}] == nil && (!location.IsSite() || !s.getSite(core.SiteID(location)).hasLostState())
+	})
 }

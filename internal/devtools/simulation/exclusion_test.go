@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"flag"
 	"log/slog"
 	"testing"
 	"time"
@@ -14,9 +15,16 @@ import (
 // exclusionDuration is the time within which the connected sites must exclude a site that is cut off.
 const exclusionDuration = time.Minute
 
+var combinesExclusions = flag.Bool("combined", false, "add snapshots, or quotas and purges, to TestExclusionSeeds")
+
 func TestExclusionSeeds(t *testing.T) {
 	runSeeds(t, func(seed uint64, logger *slog.Logger) (Summary, error) {
 		return runSeedFaults(seed, logger, func(s *simulation) {
+			if *combinesExclusions && seed%11 < 4 { // The other choices use the remainders by 2 to 7.
+				s.startQuotaWorkload()
+			} else if *combinesExclusions {
+				s.startSnapshotWorkload()
+			}
 			s.startExclusionFaults()
 			s.runFor(s.exclusionTimeout + faultDuration/3) // The other faults then strike sites that have deleted chunks.
 			s.startFaults()

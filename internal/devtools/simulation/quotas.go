@@ -25,15 +25,17 @@ type quotaWorkload struct {
 
 // RunQuotaSeed is RunSeed with quotas.
 func RunQuotaSeed(seed uint64, logger *slog.Logger) (Summary, error) {
-	return runSeedWith(seed, logger, func(s *simulation) {
-		w := &quotaWorkload{simulation: s}
-		s.observeMutation, s.finalCheck = w.observeMutation, w.checkFinalTotals
-		s.scheduleRepeatedly(time.Second, func() bool {
-			if chosen := drawElement(s, s.sites); chosen.leader != nil && chosen.isServing() {
-				w.runStep(chosen)
-			}
-			return !s.workloadStopped
-		})
+	return runSeedWith(seed, logger, (*simulation).startQuotaWorkload)
+}
+
+func (s *simulation) startQuotaWorkload() {
+	w := &quotaWorkload{simulation: s}
+	s.observeMutation, s.finalCheck = w.observeMutation, w.checkFinalTotals
+	s.scheduleRepeatedly(time.Second, func() bool {
+		if chosen := drawElement(s, s.sites); chosen.leader != nil && chosen.isServing() {
+			w.runStep(chosen)
+		}
+		return !s.workloadStopped
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
@@ -35,16 +36,18 @@ type snapshotWorkload struct {
 
 // RunSnapshotSeed is RunSeed with snapshots.
 func RunSnapshotSeed(seed uint64, logger *slog.Logger) (Summary, error) {
+	return runSeedWith(seed, logger, (*simulation).startSnapshotWorkload)
+}
+
+func (s *simulation) startSnapshotWorkload() {
 	w := &snapshotWorkload{treeByNonce: map[uint64]string{}, acknowledged: map[uint64]bool{}, deleted: map[uint64]bool{}}
-	return runSeedWith(seed, logger, func(s *simulation) {
-		w.simulation, w.bootstrap = s, &pb.BootstrapCommand{ClusterVersion: s.sites[0].getStatus().ClusterVersion, Sites: s.sites[0].getStatus().Sites}
-		s.finalCheck = w.checkFinalSnapshots
-		s.scheduleRepeatedly(time.Second, func() bool {
-			if chosen := drawElement(s, s.sites); chosen.leader != nil && !chosen.destroyed && chosen.isServing() {
-				w.runStep(chosen)
-			}
-			return !s.workloadStopped
-		})
+	w.simulation, w.bootstrap = s, &pb.BootstrapCommand{ClusterVersion: s.sites[0].getStatus().ClusterVersion, Sites: s.sites[0].getStatus().Sites}
+	s.finalCheck = w.checkFinalSnapshots
+	s.scheduleRepeatedly(time.Second, func() bool {
+		if chosen := drawElement(s, s.sites); chosen.leader != nil && !chosen.destroyed && chosen.isServing() {
+			w.runStep(chosen)
+		}
+		return !s.workloadStopped
 	})
 }
 
@@ -202,6 +205,12 @@ func (w *snapshotWorkload) replayCut(records []*pb.Record, snapshot *pb.Snapshot
 	cut := slices.DeleteFunc(slices.Clone(records), func(record *pb.Record) bool {
 		return core.Vector(record.GetDependencies()).Get(core.SiteID(marker.GetSite())) >= marker.GetPosition()
 	})
+	for index, record := range cut { // They were recorded before their deferred copies, which the model does not show.
+		if record.GetDeferredCopyCount() > 0 {
+			cut[index] = proto.CloneOf(record)
+			cut[index].DeferredCopies = slices.Repeat([]*pb.DeferredCopy{{}}, int(record.GetDeferredCopyCount()))
+		}
+	}
 	store, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: pebbleio.NewLogger(slog.Default())})
 	if w.checkError(err); err != nil {
 		return ""
