@@ -31,20 +31,28 @@ func (o stampObject) getKey() string { return stampKeyPrefix + strconv.Itoa(int(
 
 func (o stampObject) readStamp(ctx context.Context) (*pb.StoreStamp, error) {
 	return hedgeRoutes(ctx, o.network, slices.Values([]route{{location: core.LocationBucket}}), func(ctx context.Context, _ route) (*pb.StoreStamp, error) {
-		stamp, err := o.downloadStamp(ctx, o.getKey())
-		if err == nil && stamp.GetSite() == 0 {
-			return stamp, o.addAdoptedIdentity(ctx, stamp)
+		stamp, err := o.downloadOrCreateStamp(ctx)
+		if core.GetKind(err) == core.KindConflict { // A concurrent reader has created it.
+			return o.downloadOrCreateStamp(ctx)
 		}
-		condition, isUnstamped := getReplacementCondition(err)
-		if !isUnstamped {
-			return stamp, err
-		}
-		stamp, err = o.buildProvisionalStamp(ctx)
-		if err != nil || len(stamp.Sample) == 0 {
-			return stamp, err
-		}
-		return stamp, o.uploadStamp(ctx, stamp, condition)
+		return stamp, err
 	})
+}
+
+func (o stampObject) downloadOrCreateStamp(ctx context.Context) (*pb.StoreStamp, error) {
+	stamp, err := o.downloadStamp(ctx, o.getKey())
+	if err == nil && stamp.GetSite() == 0 {
+		return stamp, o.addAdoptedIdentity(ctx, stamp)
+	}
+	condition, isUnstamped := getReplacementCondition(err)
+	if !isUnstamped {
+		return stamp, err
+	}
+	stamp, err = o.buildProvisionalStamp(ctx)
+	if err != nil || len(stamp.Sample) == 0 {
+		return stamp, err
+	}
+	return stamp, o.uploadStamp(ctx, stamp, condition)
 }
 
 // getReplacementCondition reports whether downloadErr shows that the object is missing or undecodable, and how to replace it then.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
@@ -68,4 +69,24 @@ func TestUndecodableStampOfAnotherSiteCountsAsMissing(t *testing.T) {
 	stamp, err := s.ReadStamp(t.Context(), &pb.ReadStampRequest{Location: uint32(core.LocationBucket), Site: 2})
 	require.NoError(t, err)
 	require.Zero(t, stamp.GetRetiredSites())
+}
+
+func TestConcurrentReadersOfAnUnstampedBucketAllGetAStamp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true})
+	c.saveChunk(frameSize, core.LocationBucket)
+	object := stampObject{network: c.servers["lon-volume-1"].network, site: core.SiteID(lon)}
+	require.NoError(t, object.network.bucket.DeleteObjects(t.Context(), []string{object.getKey()}))
+	stamps := make([]*pb.StoreStamp, 8)
+	var reads errgroup.Group
+	for index := range stamps {
+		reads.Go(func() (err error) {
+			stamps[index], err = object.readStamp(t.Context())
+			return err
+		})
+	}
+	require.NoError(t, reads.Wait())
+	for _, stamp := range stamps {
+		require.Len(t, stamp.GetSample(), 1)
+	}
 }
