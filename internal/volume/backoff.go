@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 )
 
 const (
@@ -17,11 +16,6 @@ const (
 	slowWriteDuration = 50 * time.Millisecond
 	halvingDuration   = 40 * time.Millisecond
 	recoveryDuration  = 2 * time.Second
-	// standingQueueDuration is how long every save must have been slow before the rate falls. A single stall,
-	// such as a paused virtual processor, is no queue, and less pre-sync would not shorten it.
-	standingQueueDuration = 300 * time.Millisecond
-	// spareDivisor is the number of a site's spare machines for each slow disk that its stripes can avoid.
-	spareDivisor = 4
 	// minDiskRate, in bytes per second, sets the time that a save may additionally wait for
 	// itself and earlier saves, so that a burst of large frames is not taken for a slow disk.
 	minDiskRate = 50 << 20
@@ -39,8 +33,6 @@ type presyncBackoff struct {
 	mutex         sync.Mutex
 	rate          float64 // As of reductionTime. Zero before the first slow write.
 	reductionTime time.Time
-	slowStartTime time.Time // The start of the first of the consecutive slow writes, or zero after a fast one.
-	slowEndTime   time.Time // The end of that write.
 	admissionTime time.Time
 	admittedBytes float64 // At admissionTime.
 }
@@ -61,29 +53,20 @@ func (b *presyncBackoff) isActive() bool {
 // beginSave times the write of a save until the caller calls end.
 func (b *presyncBackoff) beginSave(byteCount int64) (end func()) {
 	queueDuration := time.Duration(b.pendingSaveBytes.Add(byteCount)) * time.Second / minDiskRate
-	startTime := time.Now()
+	deadline := time.Now().Add(slowWriteDuration + queueDuration)
 	return func() {
 		b.pendingSaveBytes.Add(-byteCount)
-		b.recordWrite(startTime, time.Since(startTime)-slowWriteDuration-queueDuration)
+		if excess := time.Since(deadline); excess > 0 {
+			b.reduceRate(excess)
+		}
 	}
 }
 
-// recordWrite reduces the rate if a write that started after an earlier slow one had ended is slow too, and none has
-// been fast for standingQueueDuration. It counts the excess durations of overlapping writes once.
-func (b *presyncBackoff) recordWrite(startTime time.Time, excess time.Duration) {
+// reduceRate counts the excess durations of overlapping writes once.
+func (b *presyncBackoff) reduceRate(excess time.Duration) {
+	slowSaveWrites.Inc()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if excess <= 0 {
-		b.slowStartTime = time.Time{}
-		return
-	}
-	slowSaveWrites.Inc()
-	if b.slowStartTime.IsZero() {
-		b.slowStartTime, b.slowEndTime = startTime, time.Now()
-	}
-	if startTime.Before(b.slowEndTime) || time.Since(b.slowStartTime) < standingQueueDuration {
-		return
-	}
 	halvingCount := min(excess, time.Since(b.reductionTime)).Seconds() / halvingDuration.Seconds()
 	b.rate = max(min(b.getRateLocked(), maxBackoffRate)/math.Exp2(halvingCount), minBackoffRate)
 	b.reductionTime = time.Now()
@@ -107,15 +90,4 @@ func (b *presyncBackoff) tryAdmission(byteCount int) (delay time.Duration) {
 		b.admissionTime, b.admittedBytes = time.Now(), float64(byteCount)
 	}
 	return delay
-}
-
-// canAvoidSlowDisks reports whether a chunk of chunkLength bytes becomes a stripe, at a site with so few slow disks that
-// saves and pre-sync use spares instead. A primary that waited regardless would fill the window of the whole site's pre-sync.
-func (s *server) canAvoidSlowDisks(chunkLength int) bool {
-	layout := s.getSaveLayout(chunkLength)
-	if !layout.IsCoded() || !s.disk.backoff.isActive() {
-		return false
-	}
-	slowCount := 1 + len(s.network.ListNames(func(peer *peers.Peer) bool { return !s.network.isSelf(peer) && peer.GetStatus().GetHasSlowDisk() }))
-	return slowCount*spareDivisor <= len(peers.SelectMachines(s.network.List(s.node.Site)))-layout.GetWidth()
 }

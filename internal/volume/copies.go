@@ -257,7 +257,7 @@ func (s *server) replicateChunk(ctx context.Context, source chunkRange, target c
 	if target != s.location {
 		return s.network.sendCopyUnlessDown(ctx, route{location: target}, content, source.class)
 	}
-	if source.class != classDemand && source.class != classRepair && !s.canAvoidSlowDisks(source.length) {
+	if source.class != classDemand && source.class != classRepair {
 		if err := s.disk.backoff.waitForAdmission(ctx, source.length); err != nil {
 			return err
 		}

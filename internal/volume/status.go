@@ -51,7 +51,6 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 		DamagedChunkCount:   uint64(s.repairs.getLength()),
 		StripeLayout:        s.getSiteLayout().GetFragment(0).Pack(),
 		DiskStalled:         s.getDiskDelay() > diskStallDelay,
-		HasSlowDisk:         s.disk.backoff.isActive(),
 		UsesPlacementGroups: s.network.UsesGroups(),
 		LaggingVolumes:      s.network.BuildLagReport(),
 	}

@@ -2420,7 +2420,6 @@ type VolumeStatus struct {
 	StoreProgress             *StoreProgress         `protobuf:"bytes,120,opt,name=store_progress,json=storeProgress,proto3" json:"store_progress,omitempty"`                                               // Only with with_links, and from cluster version 5.
 	UsesPlacementGroups       bool                   `protobuf:"varint,90,opt,name=uses_placement_groups,json=usesPlacementGroups,proto3" json:"uses_placement_groups,omitempty"`
 	LaggingVolumes            []string               `protobuf:"bytes,91,rep,name=lagging_volumes,json=laggingVolumes,proto3" json:"lagging_volumes,omitempty"`         // Those of its site that this volume finds lagging or suspects.
-	HasSlowDisk               bool                   `protobuf:"varint,130,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`              // Its saves have recently waited in a standing queue at its disk.
 	StampBackupError          string                 `protobuf:"bytes,80,opt,name=stamp_backup_error,json=stampBackupError,proto3" json:"stamp_backup_error,omitempty"` // Why the state directory lacks a stamp that shows offline mode or unreplicated saves.
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
@@ -2622,13 +2621,6 @@ func (x *VolumeStatus) GetLaggingVolumes() []string {
 		return x.LaggingVolumes
 	}
 	return nil
-}
-
-func (x *VolumeStatus) GetHasSlowDisk() bool {
-	if x != nil {
-		return x.HasSlowDisk
-	}
-	return false
 }
 
 func (x *VolumeStatus) GetStampBackupError() string {
@@ -2959,7 +2951,7 @@ const file_volume_proto_rawDesc = "" +
 	"\fis_congested\x18\x01 \x01(\bR\visCongested\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\xb4\t\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\x8f\t\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -2986,8 +2978,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x0elast_rebalance\x18+ \x01(\v2\x1a.shotfs.v1.RebalanceRecordR\rlastRebalance\x12?\n" +
 	"\x0estore_progress\x18x \x01(\v2\x18.shotfs.v1.StoreProgressR\rstoreProgress\x122\n" +
 	"\x15uses_placement_groups\x18Z \x01(\bR\x13usesPlacementGroups\x12'\n" +
-	"\x0flagging_volumes\x18[ \x03(\tR\x0elaggingVolumes\x12#\n" +
-	"\rhas_slow_disk\x18\x82\x01 \x01(\bR\vhasSlowDisk\x12,\n" +
+	"\x0flagging_volumes\x18[ \x03(\tR\x0elaggingVolumes\x12,\n" +
 	"\x12stamp_backup_error\x18P \x01(\tR\x10stampBackupErrorB\x1f\n" +
 	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +
 	"\x10\v\"\xa4\x01\n" +
