@@ -62,7 +62,7 @@ Hosts withheld 10 to 22% of the CPU on average and up to 65% of one machine's. T
 
 | Symptom | Cause | Change |
 | --- | --- | --- |
-| Pre-sync stored 200 to 500 MB/s per site, of 1,500. 4,000 files were queued, and up to a third of the pushes were declined | The backoff took any save over 50 ms for a slow disk, with disks 9 to 31% busy. One stall of 290 ms cost 12 s of recovery, and the chunks that waited at such a primary filled the site's window | Only a standing queue counts, as in CoDel. Stripes do not wait while spares can replace the slow disks |
+| Pre-sync stored 200 to 500 MB/s per site, of 1,500. 4,000 files were queued, and up to a third of the pushes were declined | The backoff took any save over 50 ms for a slow disk, with disks 9 to 31% busy. One stall of 290 ms cost 12 s of recovery, and the chunks that waited at such a primary filled the site's window | Tried in 95b2e570 and removed: only a standing queue counts, as in CoDel, and stripes do not wait while spares can replace the slow disks |
 | The mounts of `sel` waited 50 to 95% of the time, long after the load, beside idle volumes | One volume had 65% of its CPU withheld, and sent 60 MB/s throughout. Without instances every read went to a primary's cache, and every shot has chunks on every primary | A lagging primary's pushes go to a substitute |
 | 1,112 failed rebalancing passes | A fragment was moved although another of its stripe was postponed, so its deletion was refused | It is postponed too |
 | No result | A read that had started was not bounded by the timeout, and every result waits for the slowest worker | The benchmark abandons the read |
@@ -80,19 +80,32 @@ for 120 ms in every 200, and capped at 360 Mbit/s. The builds ran in turn. No re
 | Build | Shot after its last close, p50, s | Worst | Close p99 | Failed passes at `sel` |
 | --- | --- | --- | --- | --- |
 | Before | 11.6; 5.3; 4.3 | Four missed 20 s; 8.5; 6.2 | 1.20; 1.18; 1.05 | 61; 103; 104 |
-| The backoff and the postponement | 3.3; 4.7; 3.7 | 8.5; 8.1; 10.4 | 1.14; 0.75; 1.24 | 11; 26; 24 |
+| The removed backoff, and the postponement | 3.3; 4.7; 3.7 | 8.5; 8.1; 10.4 | 1.14; 0.75; 1.24 | 11; 26; 24 |
 | Also substitutes | 4.0; 3.2; 2.9 | Two missed; 5.7; 7.4 | 0.91; 0.88; 0.89 | 27; 28; 25 |
 
 The timeout counts from the last frame's start. The three writers at `lon` were short of CPU, and in the run with two misses a save took up to 19 s; no read took over 4.2 s.
 At 2,600 frames a minute, in one run each, pre-sync at `sel` stored 6.3 of 12.6 GB before and all of it after. The medians were 4.0 and 3.5 s, with two misses and one, and saves of up to 13 s.
 A fifth of the pushes went to substitutes. The gain of substitutes is within the noise of the median, and shows only in the slowest reads.
 
-SLOWDISK
+### The new backoff failed on slow disks
+
+The same machines without readers or stopped volumes, and with every disk of `sel` capped at 25 MiB/s from 5 s into the load. Pre-sync needs about 35. The builds ran alternately.
+
+| Build | Close p99 of all sites, s | Save at `sel`, p50 | Fragment writes there that took over 4 s |
+| --- | --- | --- | --- |
+| Before | 0.81; 2.71 | 0.95; 1.17 | None |
+| 95b2e570 | 6.49; 5.71 | 2.21; 2.43 | 17%; 12% |
+
+So both changes of the backoff were removed. The probable cause is that a second slow write ends only seconds after the first, when the site's window is already queued at the disks. That was not traced.
+**What is kept, the former backoff with substitutes, has not run on separate machines.** An earlier attempt at 20 MiB/s from the start gave no result with either build, because closes at `sel` did not end.
+In it the former build started late, so it compares nothing.
 
 A writing mount spent 7% of its CPU time reading `/proc`, because two writing processes replaced each other in a cache of one entry. It now tries the handle's opener first. That gain was not timed.
 
 ### What stands in the way
 
+- **The backoff still takes a stall for a slow disk,** and it was the largest cause. It must react to the first slow write, so it needs other evidence: the share of time that the store spends in writes
+  and syncs, or a bound on the bytes of pre-sync in flight per disk, so that no late reaction can build a long queue. Neither was built.
 - **The reading machine.** It spends about 10 CPU s/GB: 4 in the mount, 3 in the reader and its system calls, and 3 in the tunnel. Four threads read a shot in 2 to 3 s, with four cores or with eight, and in 4 to 8 s
   where the host withholds half of the CPU. The slowest of five sites often has such a machine, so a p99 of 5 s is unlikely on these hosts.
 - **Rebalancing still fails some passes,** presumably when two spares of one stripe move at different times. The pass is repeated, and nothing is lost.
