@@ -61,12 +61,17 @@ func (s *expiringSite) viewNamespace(read func(*namespace.View) error) error {
 	return read(namespace.NewView(s.batch))
 }
 
-func (s *expiringSite) countPagesDuring(duration time.Duration) int {
+func (s *expiringSite) getPageCount() int {
 	synctest.Wait()
-	s.readPageCount = 0
-	time.Sleep(duration)
-	synctest.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.readPageCount
+}
+
+func (s *expiringSite) countPagesDuring(duration time.Duration) int {
+	initialCount := s.getPageCount()
+	time.Sleep(duration)
+	return s.getPageCount() - initialCount
 }
 
 func (s *expiringSite) hasExpired(id core.InodeID) bool {
