@@ -135,7 +135,8 @@ uses their own cores, and their processors differ by up to a factor of two. No s
 **In the others the cluster keeps up, and the rest is the tail.** 90% of the writers finished within 1.6 s of their last frame's start. The last were machines whose hosts withheld 36 to 50% of their CPU,
 and their time went to `write` calls. Each stands for 250 render machines, and writes 140 MB/s in 570 calls per frame. Nothing can move a program's writes to another machine, so only a cheaper call helps.
 In a profile of three such mounts, the kernel's side of FUSE took 22%, TLS and sockets 16%, spilling a backlog to disk 17%, and allocation 8%.
-6. On the 251 machines, with six cores for each writer: does the peak last for 60 s with every frame verified, and through the loss of volumes and a leader? See the last section.
+6. On the 251 machines, with six cores for each writer: does the peak last for 60 s with every frame verified, and through the loss of volumes and a leader? See [below](#faults-and-a-full-minute).
+7. On the 251 machines of four cores: does the peak last for 60 s when no earlier load overlaps it?
 
 ## Faults, and a full minute
 
