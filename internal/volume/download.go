@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -90,6 +91,12 @@ func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations co
 		}
 	}
 	sorted := s.network.sortByDelay(locations&s.network.getRemoteLocations(), 0, inbound)
+	// The attempts run on other goroutines. Until the first counts its own bytes, a reservation shows this choice to concurrent fetches.
+	endReservation := func() {}
+	if len(sorted) > 1 {
+		endReservation = sync.OnceFunc(s.network.beginTransfer(sorted[0], inbound, f.length))
+		defer endReservation()
+	}
 	routes := s.network.preferHolders(s.network.listRoutes(sorted, f.chunk.GetId(), f.allowed), f.chunkRange)
 	blocks, err = hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (core.Blocks, error) {
 		piece := f.getPromotedRange()
@@ -99,6 +106,7 @@ func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations co
 		if piece.class != classDemand {
 			go s.network.forwardPromotions(ctx, r, f, piece.class)
 		}
+		endReservation()
 		return s.network.readPiece(ctx, r, piece)
 	})
 	if err != nil {
