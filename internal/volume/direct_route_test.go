@@ -84,16 +84,18 @@ func TestDirectRouteIsLeftToLinksWithRoomAndChunksThatNobodyPassesOn(t *testing.
 	save.header.Push = nil
 	c.Update(func(cluster *config.Cluster) { cluster.Bandwidth = config.DefaultBandwidth })
 	require.False(t, isDirect())
-	c.Update(func(cluster *config.Cluster) { cluster.Bandwidth = 5e9 })
-	c.waitUntil("the direct route", isDirect)
+	congestionTime := &coordinator.network.links[mtl][outbound].congestionTime
+	c.Update(func(cluster *config.Cluster) { cluster.Bandwidth = 10e3 })
+	go func() {
+		_ = coordinator.network.requestGrant(t.Context(), mtl, outbound, classRepair, core.ChunkID{}, maxGrantSize) // It occupies the link for minutes.
+	}()
 	c.waitUntil("a congested link", func() bool {
-		for range 100 {
-			go func() {
-				_ = coordinator.network.requestGrant(t.Context(), mtl, outbound, classRepair, core.ChunkID{}, maxGrantSize) // The test's end cancels it.
-			}()
-		}
-		return coordinator.network.links[mtl][outbound].congestionTime.Load() != nil && !isDirect()
+		return coordinator.network.requestGrant(t.Context(), mtl, outbound, classRepair, core.ChunkID{}, 0) == nil && congestionTime.Load() != nil
 	})
+	c.Update(func(cluster *config.Cluster) { cluster.Bandwidth = 5e9 })
+	c.waitUntil("the direct route, once that answer has expired", isDirect)
+	congestionTime.Store(new(time.Now().Add(time.Hour))) // It does not expire during the check.
+	require.False(t, isDirect())
 }
 
 func TestOtherSiteRebuildsTheFragmentThatADirectSaveMissed(t *testing.T) {
