@@ -19,22 +19,33 @@ var combinesExclusions = flag.Bool("combined", false, "add snapshots, or quotas 
 
 func TestExclusionSeeds(t *testing.T) {
 	runSeeds(t, func(seed uint64, logger *slog.Logger) (Summary, error) {
-		return runSeedFaults(seed, logger, func(s *simulation) {
-			if *combinesExclusions && seed%11 < 4 { // The other choices use the remainders by 2 to 7.
-				s.startQuotaWorkload()
-			} else if *combinesExclusions {
-				s.startSnapshotWorkload()
-			}
-			s.startExclusionFaults()
-			s.runFor(s.exclusionTimeout + faultDuration/3) // The other faults then strike sites that have deleted chunks.
-			s.startFaults()
-			if seed%3 == 0 {
-				s.startOfflineFaults()
-			}
-			if seed%4 == 0 {
-				s.createBucket()
-			}
-		})
+		return runExclusionSeed(seed, logger, *combinesExclusions)
+	})
+}
+
+// In seed 261, offline mode begins during the creation of a snapshot, and that site is later retired.
+func TestOfflineModeDoesNotAcknowledgeAnUnreplicatedSnapshot(t *testing.T) {
+	t.Parallel()
+	_, err := runExclusionSeed(261, newLogger(t), true)
+	require.NoError(t, err)
+}
+
+func runExclusionSeed(seed uint64, logger *slog.Logger, isCombined bool) (Summary, error) {
+	return runSeedFaults(seed, logger, func(s *simulation) {
+		if isCombined && seed%11 < 4 { // The other choices use the remainders by 2 to 7.
+			s.startQuotaWorkload()
+		} else if isCombined {
+			s.startSnapshotWorkload()
+		}
+		s.startExclusionFaults()
+		s.runFor(s.exclusionTimeout + faultDuration/3) // The other faults then strike sites that have deleted chunks.
+		s.startFaults()
+		if seed%3 == 0 {
+			s.startOfflineFaults()
+		}
+		if seed%4 == 0 {
+			s.createBucket()
+		}
 	})
 }
 

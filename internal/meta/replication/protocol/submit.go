@@ -106,7 +106,11 @@ func (t *task) waitUntilDurable(mutation *pb.Mutation) error {
 	if !mutation.GetDurable() {
 		return nil
 	}
-	return t.waitForSecondSite(position)
+	err := t.waitForSecondSite(position)
+	if err == nil && mutation.GetFinishSnapshot() != nil && t.replicatedPrefix < position && !t.lacksSecondSite() {
+		return core.Errorf(core.KindUnreachable, "site %s has entered offline mode, so the snapshot is not durable", t.getSiteName(t.Site))
+	}
+	return err
 }
 
 // requireSecondSite waits for a condition that only another site can make true.
