@@ -136,7 +136,7 @@ uses their own cores, and their processors differ by up to a factor of two. No s
 and their time went to `write` calls. Each stands for 250 render machines, and writes 140 MB/s in 570 calls per frame. Nothing can move a program's writes to another machine, so only a cheaper call helps.
 In a profile of three such mounts, the kernel's side of FUSE took 22%, TLS and sockets 16%, spilling a backlog to disk 17%, and allocation 8%.
 6. On the 251 machines, with six cores for each writer: does the peak last for 60 s with every frame verified, and through the loss of volumes and a leader? See [below](#faults-and-a-full-minute).
-7. On the 251 machines of four cores: does the peak last for 60 s when no earlier load overlaps it?
+7. On the 251 machines of four cores: does the peak last for 60 s when no earlier load overlaps it? [No](#the-minute-alone).
 
 ## Faults, and a full minute
 
@@ -156,3 +156,23 @@ first load began 3 s after the mounts. And the verification of the first load to
 | CPU withheld from `lon`'s writers: mean; the last one | 24; 69% | 18; 58% |
 
 In the second load the cluster saved about 7.6 GB/s of the 8.7 offered, and a chunk waited 490 ms for its plan. Six cores did not help the last writers: a `write` waits for two wake-ups, and a host that withholds time delays each.
+
+## The minute alone
+
+At 24d35f7, on 251 machines of four cores, after a warm-up. It misses the target. 39,978 of 40,002 frames were saved, 24 saves timed out, and 242 more took over 60 s. 36,018 frames were verified, and no read was wrong.
+
+| | |
+| --- | --- |
+| Plain TCP; the limit; its share, to the last close | 37.2 GB/s; 64,375 frames/min; 27% (17,582 frames/min) |
+| Least possible time; the run's | 60.2 s; 136.4 s |
+| Half of the writers, 90% and the last had finished at | 62.6, 63.9 and 136.4 s |
+| Close: p50; p99 | 0.62; 3.56 s |
+| Publish: p50; p99 | 0.46; 1.99 s |
+| Deliveries over 60 s | 73 of 210 |
+| CPU of `lon`'s volumes: shotfs; tunnel and interrupts; stolen; idle | 21; 31; 15; 32% |
+| CPU of `lon`'s writers: mount; the load; stolen; idle | 27; 16; 13; 34% |
+| The last five writers: their end; CPU withheld | 136, 90, 75, 74 and 71 s; 65, 43, 35, 26 and 38% |
+
+The volumes kept up, and the tail is the writers', mostly in `write`. Only the last of them had errors. The machines render a shot's frames in turn, so nearly every shot of `lon` has a frame
+on that writer. The reported errors of deliveries are waits for a frame that had not been saved yet; no manifest preceded its frames. The late publishes waited in their own mounts: of the slowest
+1%'s 2.8 s, `create` and `rename` took 1.4 s and the reader 1.1 s. What stands in the way is a mount's CPU cost of 9.9 s/GB in OpenEXR's small calls, which leaves no margin on a host that withholds half of four cores.
