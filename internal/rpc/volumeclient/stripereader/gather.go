@@ -193,18 +193,24 @@ func (g *gather) collectAnswers() error {
 }
 
 // markLateReads marks none while more are overdue than parity could replace. The delay is then probably this machine's own, or its link's.
+// Overdue answers of the last checkInterval count too, because the answers after a common delay arrive one by one.
 func (g *gather) markLateReads() {
 	var overdue []*fragmentRead
+	answeredCount := 0
 	lateDuration := g.reader.tolerance.GetLateDuration(time.Duration(g.reader.typicalDuration.Load()))
 	for _, read := range g.reads {
-		if read.answer.Load() == nil && time.Since(read.startTime) > lateDuration {
+		received, age, isUnmarked := read.answer.Load(), time.Since(read.startTime), !read.isLate && !read.wasLagging
+		switch {
+		case received == nil && age > lateDuration:
 			read.peer.StartProbe()
-			if !read.isLate && !read.wasLagging {
+			if isUnmarked {
 				overdue = append(overdue, read)
 			}
+		case received != nil && isUnmarked && received.duration > lateDuration && age-received.duration < checkInterval:
+			answeredCount++
 		}
 	}
-	if len(overdue) > int(g.Layout.ParityCount) {
+	if len(overdue)+answeredCount > int(g.Layout.ParityCount) {
 		return
 	}
 	for _, read := range overdue {

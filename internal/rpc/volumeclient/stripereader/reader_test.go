@@ -177,6 +177,17 @@ func TestDelayOfAllHoldersAddsNoLoad(t *testing.T) {
 	})
 }
 
+func TestLastAnswerAfterACommonDelayAddsNoLoad(t *testing.T) {
+	runWithFullChunk(t, func(t *testing.T, s *fakeSite) {
+		for _, volume := range s.volumes {
+			volume.delay = slowDelay - time.Millisecond
+		}
+		s.volumes[3].delay = slowDelay + time.Millisecond // A check at slowDelay finds only this read pending.
+		require.Equal(t, s.volumes[3].delay, s.timeRead(t, 0, core.MaxChunkSize))
+		require.Equal(t, core.MaxChunkSize, s.sentBytes)
+	})
+}
+
 func TestTileOnASpareIsNotReconstructed(t *testing.T) {
 	runWithFullChunk(t, func(t *testing.T, s *fakeSite) {
 		s.volumes[0].index, s.volumes[10].index = -1, 0
