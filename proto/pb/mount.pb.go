@@ -57,6 +57,7 @@ const (
 	MountOperation_MOUNT_OPERATION_START_STAGE  MountOperation = 110
 	MountOperation_MOUNT_OPERATION_COMMIT_STAGE MountOperation = 111 // Start the tree job that commits it.
 	MountOperation_MOUNT_OPERATION_ABORT_STAGE  MountOperation = 112
+	MountOperation_MOUNT_OPERATION_APPEND_INPUT MountOperation = 140 // Add MountRequest.input to the input of the descriptor's next command.
 )
 
 // Enum value maps for MountOperation.
@@ -86,6 +87,7 @@ var (
 		110: "MOUNT_OPERATION_START_STAGE",
 		111: "MOUNT_OPERATION_COMMIT_STAGE",
 		112: "MOUNT_OPERATION_ABORT_STAGE",
+		140: "MOUNT_OPERATION_APPEND_INPUT",
 	}
 	MountOperation_value = map[string]int32{
 		"MOUNT_OPERATION_UNSPECIFIED":            0,
@@ -112,6 +114,7 @@ var (
 		"MOUNT_OPERATION_START_STAGE":            110,
 		"MOUNT_OPERATION_COMMIT_STAGE":           111,
 		"MOUNT_OPERATION_ABORT_STAGE":            112,
+		"MOUNT_OPERATION_APPEND_INPUT":           140,
 	}
 )
 
@@ -151,8 +154,9 @@ type MountRequest struct {
 	Source             *CopySource            `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
 	Umask              uint32                 `protobuf:"varint,21,opt,name=umask,proto3" json:"umask,omitempty"`
 	Inode              uint64                 `protobuf:"varint,22,opt,name=inode,proto3" json:"inode,omitempty"`
-	Symlinks           []*FollowedSymlink     `protobuf:"bytes,26,rep,name=symlinks,proto3" json:"symlinks,omitempty"`                                                       // Those that led to the path of a command.
-	RejectsFailedSave  bool                   `protobuf:"varint,27,opt,name=rejects_failed_save,json=rejectsFailedSave,proto3" json:"rejects_failed_save,omitempty"`         // For CHECK_SAVED.
+	Symlinks           []*FollowedSymlink     `protobuf:"bytes,26,rep,name=symlinks,proto3" json:"symlinks,omitempty"`                                               // Those that led to the path of a command.
+	RejectsFailedSave  bool                   `protobuf:"varint,27,opt,name=rejects_failed_save,json=rejectsFailedSave,proto3" json:"rejects_failed_save,omitempty"` // For CHECK_SAVED.
+	Input              []byte                 `protobuf:"bytes,140,opt,name=input,proto3" json:"input,omitempty"`
 	InterruptedOutputs []uint64               `protobuf:"varint,33,rep,packed,name=interrupted_outputs,json=interruptedOutputs,proto3" json:"interrupted_outputs,omitempty"` // For FINISH_TASK: the inodes of the caller's write descriptors, if a signal has ended the task.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -249,6 +253,13 @@ func (x *MountRequest) GetRejectsFailedSave() bool {
 		return x.RejectsFailedSave
 	}
 	return false
+}
+
+func (x *MountRequest) GetInput() []byte {
+	if x != nil {
+		return x.Input
+	}
+	return nil
 }
 
 func (x *MountRequest) GetInterruptedOutputs() []uint64 {
@@ -735,7 +746,7 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\x86\x03\n" +
+	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\x9d\x03\n" +
 	"\fMountRequest\x127\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x19.shotfs.v1.MountOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x17\n" +
@@ -745,7 +756,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x05umask\x18\x15 \x01(\rR\x05umask\x12\x14\n" +
 	"\x05inode\x18\x16 \x01(\x04R\x05inode\x126\n" +
 	"\bsymlinks\x18\x1a \x03(\v2\x1a.shotfs.v1.FollowedSymlinkR\bsymlinks\x12.\n" +
-	"\x13rejects_failed_save\x18\x1b \x01(\bR\x11rejectsFailedSave\x12/\n" +
+	"\x13rejects_failed_save\x18\x1b \x01(\bR\x11rejectsFailedSave\x12\x15\n" +
+	"\x05input\x18\x8c\x01 \x01(\fR\x05input\x12/\n" +
 	"\x13interrupted_outputs\x18! \x03(\x04R\x12interruptedOutputs\"\xed\x03\n" +
 	"\rMountResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12=\n" +
@@ -792,7 +804,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tdata_path\x18\a \x01(\fR\bdataPath\x12\x14\n" +
 	"\x05retry\x18\b \x01(\tR\x05retry\x12\x18\n" +
-	"\aoutcome\x18\t \x01(\tR\aoutcome*\xb1\x06\n" +
+	"\aoutcome\x18\t \x01(\tR\aoutcome*\xd4\x06\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +
@@ -818,7 +830,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x1aMOUNT_OPERATION_FLUSH_TREE\x10\x1b\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_START_STAGE\x10n\x12 \n" +
 	"\x1cMOUNT_OPERATION_COMMIT_STAGE\x10o\x12\x1f\n" +
-	"\x1bMOUNT_OPERATION_ABORT_STAGE\x10pB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x1bMOUNT_OPERATION_ABORT_STAGE\x10p\x12!\n" +
+	"\x1cMOUNT_OPERATION_APPEND_INPUT\x10\x8c\x01B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_mount_proto_rawDescOnce sync.Once

@@ -1804,11 +1804,456 @@ func (x *PrefetchPins) GetPins() []*PrefetchPin {
 	return nil
 }
 
+// InputRequest locates or prefetches the inputs of a job.
+type InputRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Prefetch       bool                   `protobuf:"varint,1,opt,name=prefetch,proto3" json:"prefetch,omitempty"`
+	Site           uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"` // As in PrefetchTreeRequest. Without prefetch, zero means every site.
+	PinNanoseconds *int64                 `protobuf:"varint,3,opt,name=pin_nanoseconds,json=pinNanoseconds,proto3,oneof" json:"pin_nanoseconds,omitempty"`
+	List           *InputList             `protobuf:"bytes,4,opt,name=list,proto3" json:"list,omitempty"` // From a client.
+	// Between sites, instead of list: the differences of the ascending IDs of the files and directories.
+	InodeDeltas   []uint64 `protobuf:"varint,5,rep,packed,name=inode_deltas,json=inodeDeltas,proto3" json:"inode_deltas,omitempty"`
+	AppliedVector []uint64 `protobuf:"varint,6,rep,packed,name=applied_vector,json=appliedVector,proto3" json:"applied_vector,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputRequest) Reset() {
+	*x = InputRequest{}
+	mi := &file_placement_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputRequest) ProtoMessage() {}
+
+func (x *InputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
+func (*InputRequest) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *InputRequest) GetPrefetch() bool {
+	if x != nil {
+		return x.Prefetch
+	}
+	return false
+}
+
+func (x *InputRequest) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *InputRequest) GetPinNanoseconds() int64 {
+	if x != nil && x.PinNanoseconds != nil {
+		return *x.PinNanoseconds
+	}
+	return 0
+}
+
+func (x *InputRequest) GetList() *InputList {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *InputRequest) GetInodeDeltas() []uint64 {
+	if x != nil {
+		return x.InodeDeltas
+	}
+	return nil
+}
+
+func (x *InputRequest) GetAppliedVector() []uint64 {
+	if x != nil {
+		return x.AppliedVector
+	}
+	return nil
+}
+
+// InputList has absolute paths of the client's machine. See internal/meta/placement/inputs.
+type InputList struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	CompressedPaths []byte                 `protobuf:"bytes,1,opt,name=compressed_paths,json=compressedPaths,proto3" json:"compressed_paths,omitempty"`
+	Aliases         []*PathAlias           `protobuf:"bytes,2,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	HasAllAliases   bool                   `protobuf:"varint,3,opt,name=has_all_aliases,json=hasAllAliases,proto3" json:"has_all_aliases,omitempty"` // A symbolic link whose target has no alias leads outside the mounts.
+	Credentials     *Credentials           `protobuf:"bytes,4,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *InputList) Reset() {
+	*x = InputList{}
+	mi := &file_placement_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputList) ProtoMessage() {}
+
+func (x *InputList) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputList.ProtoReflect.Descriptor instead.
+func (*InputList) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *InputList) GetCompressedPaths() []byte {
+	if x != nil {
+		return x.CompressedPaths
+	}
+	return nil
+}
+
+func (x *InputList) GetAliases() []*PathAlias {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *InputList) GetHasAllAliases() bool {
+	if x != nil {
+		return x.HasAllAliases
+	}
+	return false
+}
+
+func (x *InputList) GetCredentials() *Credentials {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+type PathAlias struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LocalPath     []byte                 `protobuf:"bytes,1,opt,name=local_path,json=localPath,proto3" json:"local_path,omitempty"`
+	NamespacePath []byte                 `protobuf:"bytes,2,opt,name=namespace_path,json=namespacePath,proto3" json:"namespace_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathAlias) Reset() {
+	*x = PathAlias{}
+	mi := &file_placement_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathAlias) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathAlias) ProtoMessage() {}
+
+func (x *PathAlias) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathAlias.ProtoReflect.Descriptor instead.
+func (*PathAlias) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *PathAlias) GetLocalPath() []byte {
+	if x != nil {
+		return x.LocalPath
+	}
+	return nil
+}
+
+func (x *PathAlias) GetNamespacePath() []byte {
+	if x != nil {
+		return x.NamespacePath
+	}
+	return nil
+}
+
+type InputResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"` // Only from a mount.
+	// If there are any, nothing was done. The client repeats the request with the aliases of these targets of symbolic links.
+	UnknownTargets [][]byte        `protobuf:"bytes,2,rep,name=unknown_targets,json=unknownTargets,proto3" json:"unknown_targets,omitempty"`
+	Problems       []*InputProblem `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	Progress       *TreeProgress   `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	Sites          []*SiteLocality `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *InputResult) Reset() {
+	*x = InputResult{}
+	mi := &file_placement_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputResult) ProtoMessage() {}
+
+func (x *InputResult) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputResult.ProtoReflect.Descriptor instead.
+func (*InputResult) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *InputResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *InputResult) GetUnknownTargets() [][]byte {
+	if x != nil {
+		return x.UnknownTargets
+	}
+	return nil
+}
+
+func (x *InputResult) GetProblems() []*InputProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *InputResult) GetProgress() *TreeProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *InputResult) GetSites() []*SiteLocality {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+// InputProblem has the paths of a list that could not be resolved for one reason.
+type InputProblem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Indexes       []uint32               `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputProblem) Reset() {
+	*x = InputProblem{}
+	mi := &file_placement_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputProblem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputProblem) ProtoMessage() {}
+
+func (x *InputProblem) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputProblem.ProtoReflect.Descriptor instead.
+func (*InputProblem) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *InputProblem) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *InputProblem) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type SiteLocality struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Site              uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	Error             string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // The site did not answer; no later field is set.
+	Total             *FileUsage             `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	MissingBytes      uint64                 `protobuf:"varint,4,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
+	ForbiddenBytes    uint64                 `protobuf:"varint,5,opt,name=forbidden_bytes,json=forbiddenBytes,proto3" json:"forbidden_bytes,omitempty"`                                                                              // The part of missing_bytes that residency keeps from the site.
+	BytesByHolders    map[uint64]uint64      `protobuf:"bytes,6,rep,name=bytes_by_holders,json=bytesByHolders,proto3" json:"bytes_by_holders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // The rest, by the core.LocationSet of the reachable locations that hold it.
+	OutboundRates     map[uint32]float64     `protobuf:"bytes,7,rep,name=outbound_rates,json=outboundRates,proto3" json:"outbound_rates,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`     // In bytes per second, by location.
+	BucketInboundRate float64                `protobuf:"fixed64,8,opt,name=bucket_inbound_rate,json=bucketInboundRate,proto3" json:"bucket_inbound_rate,omitempty"`
+	EstimatedSeconds  *float64               `protobuf:"fixed64,9,opt,name=estimated_seconds,json=estimatedSeconds,proto3,oneof" json:"estimated_seconds,omitempty"` // Absent if the site cannot fetch all of missing_bytes.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SiteLocality) Reset() {
+	*x = SiteLocality{}
+	mi := &file_placement_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteLocality) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteLocality) ProtoMessage() {}
+
+func (x *SiteLocality) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteLocality.ProtoReflect.Descriptor instead.
+func (*SiteLocality) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SiteLocality) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *SiteLocality) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *SiteLocality) GetTotal() *FileUsage {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *SiteLocality) GetMissingBytes() uint64 {
+	if x != nil {
+		return x.MissingBytes
+	}
+	return 0
+}
+
+func (x *SiteLocality) GetForbiddenBytes() uint64 {
+	if x != nil {
+		return x.ForbiddenBytes
+	}
+	return 0
+}
+
+func (x *SiteLocality) GetBytesByHolders() map[uint64]uint64 {
+	if x != nil {
+		return x.BytesByHolders
+	}
+	return nil
+}
+
+func (x *SiteLocality) GetOutboundRates() map[uint32]float64 {
+	if x != nil {
+		return x.OutboundRates
+	}
+	return nil
+}
+
+func (x *SiteLocality) GetBucketInboundRate() float64 {
+	if x != nil {
+		return x.BucketInboundRate
+	}
+	return 0
+}
+
+func (x *SiteLocality) GetEstimatedSeconds() float64 {
+	if x != nil && x.EstimatedSeconds != nil {
+		return *x.EstimatedSeconds
+	}
+	return 0
+}
+
 var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\tshotfs.v1\x1a\x11maintenance.proto\"\x1a\n" +
+	"\x0fplacement.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x11maintenance.proto\"\x1a\n" +
 	"\x18PlacementAcknowledgement\"\x19\n" +
 	"\x17EraseDeletedDataRequest\"O\n" +
 	"\x17AuditDirectoriesRequest\x12 \n" +
@@ -1975,14 +2420,58 @@ const file_placement_proto_rawDesc = "" +
 	"\atransit\x18\b \x01(\x04R\atransit\x12\x1a\n" +
 	"\breserved\x18x \x01(\x04R\breserved\":\n" +
 	"\fPrefetchPins\x12*\n" +
-	"\x04pins\x18\x01 \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins2\xac\x04\n" +
+	"\x04pins\x18\x01 \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins\"\xf4\x01\n" +
+	"\fInputRequest\x12\x1a\n" +
+	"\bprefetch\x18\x01 \x01(\bR\bprefetch\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\x12,\n" +
+	"\x0fpin_nanoseconds\x18\x03 \x01(\x03H\x00R\x0epinNanoseconds\x88\x01\x01\x12(\n" +
+	"\x04list\x18\x04 \x01(\v2\x14.shotfs.v1.InputListR\x04list\x12!\n" +
+	"\finode_deltas\x18\x05 \x03(\x04R\vinodeDeltas\x12%\n" +
+	"\x0eapplied_vector\x18\x06 \x03(\x04R\rappliedVectorB\x12\n" +
+	"\x10_pin_nanoseconds\"\xc8\x01\n" +
+	"\tInputList\x12)\n" +
+	"\x10compressed_paths\x18\x01 \x01(\fR\x0fcompressedPaths\x12.\n" +
+	"\aaliases\x18\x02 \x03(\v2\x14.shotfs.v1.PathAliasR\aaliases\x12&\n" +
+	"\x0fhas_all_aliases\x18\x03 \x01(\bR\rhasAllAliases\x128\n" +
+	"\vcredentials\x18\x04 \x01(\v2\x16.shotfs.v1.CredentialsR\vcredentials\"Q\n" +
+	"\tPathAlias\x12\x1d\n" +
+	"\n" +
+	"local_path\x18\x01 \x01(\fR\tlocalPath\x12%\n" +
+	"\x0enamespace_path\x18\x02 \x01(\fR\rnamespacePath\"\xf7\x01\n" +
+	"\vInputResult\x12&\n" +
+	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12'\n" +
+	"\x0funknown_targets\x18\x02 \x03(\fR\x0eunknownTargets\x123\n" +
+	"\bproblems\x18\x03 \x03(\v2\x17.shotfs.v1.InputProblemR\bproblems\x123\n" +
+	"\bprogress\x18\x04 \x01(\v2\x17.shotfs.v1.TreeProgressR\bprogress\x12-\n" +
+	"\x05sites\x18\x05 \x03(\v2\x17.shotfs.v1.SiteLocalityR\x05sites\"@\n" +
+	"\fInputProblem\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\rR\aindexes\"\xd9\x04\n" +
+	"\fSiteLocality\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12*\n" +
+	"\x05total\x18\x03 \x01(\v2\x14.shotfs.v1.FileUsageR\x05total\x12#\n" +
+	"\rmissing_bytes\x18\x04 \x01(\x04R\fmissingBytes\x12'\n" +
+	"\x0fforbidden_bytes\x18\x05 \x01(\x04R\x0eforbiddenBytes\x12U\n" +
+	"\x10bytes_by_holders\x18\x06 \x03(\v2+.shotfs.v1.SiteLocality.BytesByHoldersEntryR\x0ebytesByHolders\x12Q\n" +
+	"\x0eoutbound_rates\x18\a \x03(\v2*.shotfs.v1.SiteLocality.OutboundRatesEntryR\routboundRates\x12.\n" +
+	"\x13bucket_inbound_rate\x18\b \x01(\x01R\x11bucketInboundRate\x120\n" +
+	"\x11estimated_seconds\x18\t \x01(\x01H\x00R\x10estimatedSeconds\x88\x01\x01\x1aA\n" +
+	"\x13BytesByHoldersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
+	"\x12OutboundRatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x14\n" +
+	"\x12_estimated_seconds2\xf0\x04\n" +
 	"\tPlacement\x12C\n" +
 	"\n" +
 	"LocateFile\x12\x1c.shotfs.v1.LocateFileRequest\x1a\x17.shotfs.v1.FileLocation\x12;\n" +
 	"\n" +
 	"SurveyTree\x12\x18.shotfs.v1.SurveyRequest\x1a\x11.shotfs.v1.Survey0\x01\x12C\n" +
 	"\tCheckTree\x12\x1b.shotfs.v1.CheckTreeRequest\x1a\x17.shotfs.v1.TreeProgress0\x01\x12I\n" +
-	"\fPrefetchTree\x12\x1e.shotfs.v1.PrefetchTreeRequest\x1a\x17.shotfs.v1.TreeProgress0\x01\x12S\n" +
+	"\fPrefetchTree\x12\x1e.shotfs.v1.PrefetchTreeRequest\x1a\x17.shotfs.v1.TreeProgress0\x01\x12B\n" +
+	"\rProcessInputs\x12\x17.shotfs.v1.InputRequest\x1a\x16.shotfs.v1.InputResult0\x01\x12S\n" +
 	"\x12GetPlacementStatus\x12!.shotfs.v1.PlacementStatusRequest\x1a\x1a.shotfs.v1.PlacementStatus\x12[\n" +
 	"\x10AuditDirectories\x12\".shotfs.v1.AuditDirectoriesRequest\x1a#.shotfs.v1.PlacementAcknowledgement\x12[\n" +
 	"\x10EraseDeletedData\x12\".shotfs.v1.EraseDeletedDataRequest\x1a#.shotfs.v1.PlacementAcknowledgementB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
@@ -1999,7 +2488,7 @@ func file_placement_proto_rawDescGZIP() []byte {
 	return file_placement_proto_rawDescData
 }
 
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_placement_proto_goTypes = []any{
 	(*PlacementAcknowledgement)(nil), // 0: shotfs.v1.PlacementAcknowledgement
 	(*EraseDeletedDataRequest)(nil),  // 1: shotfs.v1.EraseDeletedDataRequest
@@ -2026,18 +2515,28 @@ var file_placement_proto_goTypes = []any{
 	(*PlacementCheckpoint)(nil),      // 22: shotfs.v1.PlacementCheckpoint
 	(*PlacementTopology)(nil),        // 23: shotfs.v1.PlacementTopology
 	(*PrefetchPins)(nil),             // 24: shotfs.v1.PrefetchPins
-	nil,                              // 25: shotfs.v1.FileLocation.BytesByLocationEntry
-	nil,                              // 26: shotfs.v1.Survey.LocationsEntry
-	nil,                              // 27: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
-	nil,                              // 28: shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
-	(*StorageContinuity)(nil),        // 29: shotfs.v1.StorageContinuity
+	(*InputRequest)(nil),             // 25: shotfs.v1.InputRequest
+	(*InputList)(nil),                // 26: shotfs.v1.InputList
+	(*PathAlias)(nil),                // 27: shotfs.v1.PathAlias
+	(*InputResult)(nil),              // 28: shotfs.v1.InputResult
+	(*InputProblem)(nil),             // 29: shotfs.v1.InputProblem
+	(*SiteLocality)(nil),             // 30: shotfs.v1.SiteLocality
+	nil,                              // 31: shotfs.v1.FileLocation.BytesByLocationEntry
+	nil,                              // 32: shotfs.v1.Survey.LocationsEntry
+	nil,                              // 33: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
+	nil,                              // 34: shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
+	nil,                              // 35: shotfs.v1.SiteLocality.BytesByHoldersEntry
+	nil,                              // 36: shotfs.v1.SiteLocality.OutboundRatesEntry
+	(*StorageContinuity)(nil),        // 37: shotfs.v1.StorageContinuity
+	(*Credentials)(nil),              // 38: shotfs.v1.Credentials
+	(*Error)(nil),                    // 39: shotfs.v1.Error
 }
 var file_placement_proto_depIdxs = []int32{
-	25, // 0: shotfs.v1.FileLocation.bytes_by_location:type_name -> shotfs.v1.FileLocation.BytesByLocationEntry
+	31, // 0: shotfs.v1.FileLocation.bytes_by_location:type_name -> shotfs.v1.FileLocation.BytesByLocationEntry
 	3,  // 1: shotfs.v1.Survey.total:type_name -> shotfs.v1.FileUsage
 	3,  // 2: shotfs.v1.Survey.misaligned:type_name -> shotfs.v1.FileUsage
 	3,  // 3: shotfs.v1.Survey.unprotected:type_name -> shotfs.v1.FileUsage
-	26, // 4: shotfs.v1.Survey.locations:type_name -> shotfs.v1.Survey.LocationsEntry
+	32, // 4: shotfs.v1.Survey.locations:type_name -> shotfs.v1.Survey.LocationsEntry
 	9,  // 5: shotfs.v1.Survey.rules:type_name -> shotfs.v1.RuleAlignment
 	10, // 6: shotfs.v1.Survey.links:type_name -> shotfs.v1.LinkUsage
 	3,  // 7: shotfs.v1.Survey.site_durability:type_name -> shotfs.v1.FileUsage
@@ -2057,32 +2556,44 @@ var file_placement_proto_depIdxs = []int32{
 	18, // 21: shotfs.v1.SitePlacementStatus.pins:type_name -> shotfs.v1.PrefetchPin
 	20, // 22: shotfs.v1.PlacementTask.stack:type_name -> shotfs.v1.WalkPosition
 	21, // 23: shotfs.v1.WalkPosition.after_expiry:type_name -> shotfs.v1.ExpiryPosition
-	27, // 24: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
+	33, // 24: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
 	23, // 25: shotfs.v1.PlacementCheckpoint.topology:type_name -> shotfs.v1.PlacementTopology
-	28, // 26: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
-	29, // 27: shotfs.v1.PlacementCheckpoint.continuity:type_name -> shotfs.v1.StorageContinuity
+	34, // 26: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
+	37, // 27: shotfs.v1.PlacementCheckpoint.continuity:type_name -> shotfs.v1.StorageContinuity
 	18, // 28: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
-	8,  // 29: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
-	19, // 30: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
-	4,  // 31: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
-	6,  // 32: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
-	11, // 33: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
-	12, // 34: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
-	15, // 35: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
-	2,  // 36: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
-	1,  // 37: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
-	5,  // 38: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
-	7,  // 39: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
-	13, // 40: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
-	13, // 41: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
-	16, // 42: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
-	0,  // 43: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
-	0,  // 44: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
-	38, // [38:45] is the sub-list for method output_type
-	31, // [31:38] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 29: shotfs.v1.InputRequest.list:type_name -> shotfs.v1.InputList
+	27, // 30: shotfs.v1.InputList.aliases:type_name -> shotfs.v1.PathAlias
+	38, // 31: shotfs.v1.InputList.credentials:type_name -> shotfs.v1.Credentials
+	39, // 32: shotfs.v1.InputResult.error:type_name -> shotfs.v1.Error
+	29, // 33: shotfs.v1.InputResult.problems:type_name -> shotfs.v1.InputProblem
+	13, // 34: shotfs.v1.InputResult.progress:type_name -> shotfs.v1.TreeProgress
+	30, // 35: shotfs.v1.InputResult.sites:type_name -> shotfs.v1.SiteLocality
+	3,  // 36: shotfs.v1.SiteLocality.total:type_name -> shotfs.v1.FileUsage
+	35, // 37: shotfs.v1.SiteLocality.bytes_by_holders:type_name -> shotfs.v1.SiteLocality.BytesByHoldersEntry
+	36, // 38: shotfs.v1.SiteLocality.outbound_rates:type_name -> shotfs.v1.SiteLocality.OutboundRatesEntry
+	8,  // 39: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
+	19, // 40: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
+	4,  // 41: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
+	6,  // 42: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
+	11, // 43: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
+	12, // 44: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
+	25, // 45: shotfs.v1.Placement.ProcessInputs:input_type -> shotfs.v1.InputRequest
+	15, // 46: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
+	2,  // 47: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
+	1,  // 48: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
+	5,  // 49: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
+	7,  // 50: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
+	13, // 51: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
+	13, // 52: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
+	28, // 53: shotfs.v1.Placement.ProcessInputs:output_type -> shotfs.v1.InputResult
+	16, // 54: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
+	0,  // 55: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
+	0,  // 56: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
+	49, // [49:57] is the sub-list for method output_type
+	41, // [41:49] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -2090,16 +2601,19 @@ func file_placement_proto_init() {
 	if File_placement_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	file_maintenance_proto_init()
 	file_placement_proto_msgTypes[6].OneofWrappers = []any{}
 	file_placement_proto_msgTypes[12].OneofWrappers = []any{}
+	file_placement_proto_msgTypes[25].OneofWrappers = []any{}
+	file_placement_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

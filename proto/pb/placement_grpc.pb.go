@@ -25,6 +25,7 @@ const (
 	Placement_SurveyTree_FullMethodName         = "/shotfs.v1.Placement/SurveyTree"
 	Placement_CheckTree_FullMethodName          = "/shotfs.v1.Placement/CheckTree"
 	Placement_PrefetchTree_FullMethodName       = "/shotfs.v1.Placement/PrefetchTree"
+	Placement_ProcessInputs_FullMethodName      = "/shotfs.v1.Placement/ProcessInputs"
 	Placement_GetPlacementStatus_FullMethodName = "/shotfs.v1.Placement/GetPlacementStatus"
 	Placement_AuditDirectories_FullMethodName   = "/shotfs.v1.Placement/AuditDirectories"
 	Placement_EraseDeletedData_FullMethodName   = "/shotfs.v1.Placement/EraseDeletedData"
@@ -43,6 +44,7 @@ type PlacementClient interface {
 	// CheckTree reads every listed copy of a tree and verifies its checksums.
 	CheckTree(ctx context.Context, in *CheckTreeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TreeProgress], error)
 	PrefetchTree(ctx context.Context, in *PrefetchTreeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TreeProgress], error)
+	ProcessInputs(ctx context.Context, in *InputRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InputResult], error)
 	GetPlacementStatus(ctx context.Context, in *PlacementStatusRequest, opts ...grpc.CallOption) (*PlacementStatus, error)
 	// For meta nodes. AuditDirectories schedules the replacement of lost copies at the receiver's site.
 	AuditDirectories(ctx context.Context, in *AuditDirectoriesRequest, opts ...grpc.CallOption) (*PlacementAcknowledgement, error)
@@ -125,6 +127,25 @@ func (c *placementClient) PrefetchTree(ctx context.Context, in *PrefetchTreeRequ
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Placement_PrefetchTreeClient = grpc.ServerStreamingClient[TreeProgress]
 
+func (c *placementClient) ProcessInputs(ctx context.Context, in *InputRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InputResult], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Placement_ServiceDesc.Streams[3], Placement_ProcessInputs_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[InputRequest, InputResult]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Placement_ProcessInputsClient = grpc.ServerStreamingClient[InputResult]
+
 func (c *placementClient) GetPlacementStatus(ctx context.Context, in *PlacementStatusRequest, opts ...grpc.CallOption) (*PlacementStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PlacementStatus)
@@ -168,6 +189,7 @@ type PlacementServer interface {
 	// CheckTree reads every listed copy of a tree and verifies its checksums.
 	CheckTree(*CheckTreeRequest, grpc.ServerStreamingServer[TreeProgress]) error
 	PrefetchTree(*PrefetchTreeRequest, grpc.ServerStreamingServer[TreeProgress]) error
+	ProcessInputs(*InputRequest, grpc.ServerStreamingServer[InputResult]) error
 	GetPlacementStatus(context.Context, *PlacementStatusRequest) (*PlacementStatus, error)
 	// For meta nodes. AuditDirectories schedules the replacement of lost copies at the receiver's site.
 	AuditDirectories(context.Context, *AuditDirectoriesRequest) (*PlacementAcknowledgement, error)
@@ -194,6 +216,9 @@ func (UnimplementedPlacementServer) CheckTree(*CheckTreeRequest, grpc.ServerStre
 }
 func (UnimplementedPlacementServer) PrefetchTree(*PrefetchTreeRequest, grpc.ServerStreamingServer[TreeProgress]) error {
 	return status.Error(codes.Unimplemented, "method PrefetchTree not implemented")
+}
+func (UnimplementedPlacementServer) ProcessInputs(*InputRequest, grpc.ServerStreamingServer[InputResult]) error {
+	return status.Error(codes.Unimplemented, "method ProcessInputs not implemented")
 }
 func (UnimplementedPlacementServer) GetPlacementStatus(context.Context, *PlacementStatusRequest) (*PlacementStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPlacementStatus not implemented")
@@ -275,6 +300,17 @@ func _Placement_PrefetchTree_Handler(srv interface{}, stream grpc.ServerStream) 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Placement_PrefetchTreeServer = grpc.ServerStreamingServer[TreeProgress]
+
+func _Placement_ProcessInputs_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(InputRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(PlacementServer).ProcessInputs(m, &grpc.GenericServerStream[InputRequest, InputResult]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Placement_ProcessInputsServer = grpc.ServerStreamingServer[InputResult]
 
 func _Placement_GetPlacementStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PlacementStatusRequest)
@@ -368,6 +404,11 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "PrefetchTree",
 			Handler:       _Placement_PrefetchTree_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ProcessInputs",
+			Handler:       _Placement_ProcessInputs_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -2034,6 +2034,50 @@ func (x *ReplicateBatchResponse) GetDurable() []bool {
 	return nil
 }
 
+type CachedBytes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByteCounts    []uint32               `protobuf:"varint,1,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"` // One for each chunk.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedBytes) Reset() {
+	*x = CachedBytes{}
+	mi := &file_volume_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedBytes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedBytes) ProtoMessage() {}
+
+func (x *CachedBytes) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedBytes.ProtoReflect.Descriptor instead.
+func (*CachedBytes) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CachedBytes) GetByteCounts() []uint32 {
+	if x != nil {
+		return x.ByteCounts
+	}
+	return nil
+}
+
 type ReadBatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Contents      [][]byte               `protobuf:"bytes,1,rep,name=contents,proto3" json:"contents,omitempty"` // One for each chunk; empty if the volume has no intact copy.
@@ -2043,7 +2087,7 @@ type ReadBatchResponse struct {
 
 func (x *ReadBatchResponse) Reset() {
 	*x = ReadBatchResponse{}
-	mi := &file_volume_proto_msgTypes[26]
+	mi := &file_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2099,7 @@ func (x *ReadBatchResponse) String() string {
 func (*ReadBatchResponse) ProtoMessage() {}
 
 func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[26]
+	mi := &file_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2112,7 @@ func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{26}
+	return file_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadBatchResponse) GetContents() [][]byte {
@@ -2088,7 +2132,7 @@ type DeleteChunksRequest struct {
 
 func (x *DeleteChunksRequest) Reset() {
 	*x = DeleteChunksRequest{}
-	mi := &file_volume_proto_msgTypes[27]
+	mi := &file_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2144,7 @@ func (x *DeleteChunksRequest) String() string {
 func (*DeleteChunksRequest) ProtoMessage() {}
 
 func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[27]
+	mi := &file_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2157,7 @@ func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteChunksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{27}
+	return file_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteChunksRequest) GetTarget() DeletionTarget {
@@ -2145,7 +2189,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[28]
+	mi := &file_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2201,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[28]
+	mi := &file_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2214,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{28}
+	return file_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -2236,7 +2280,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[29]
+	mi := &file_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2292,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[29]
+	mi := &file_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2305,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{29}
+	return file_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -2315,7 +2359,7 @@ type AcquireBandwidthResponse struct {
 
 func (x *AcquireBandwidthResponse) Reset() {
 	*x = AcquireBandwidthResponse{}
-	mi := &file_volume_proto_msgTypes[30]
+	mi := &file_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2371,7 @@ func (x *AcquireBandwidthResponse) String() string {
 func (*AcquireBandwidthResponse) ProtoMessage() {}
 
 func (x *AcquireBandwidthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[30]
+	mi := &file_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2384,7 @@ func (x *AcquireBandwidthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthResponse.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{30}
+	return file_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AcquireBandwidthResponse) GetIsCongested() bool {
@@ -2359,7 +2403,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[31]
+	mi := &file_volume_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2415,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[31]
+	mi := &file_volume_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2428,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{31}
+	return file_volume_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -2427,7 +2471,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[32]
+	mi := &file_volume_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2483,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[32]
+	mi := &file_volume_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2496,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{32}
+	return file_volume_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -2640,7 +2684,7 @@ type RebalanceRecord struct {
 
 func (x *RebalanceRecord) Reset() {
 	*x = RebalanceRecord{}
-	mi := &file_volume_proto_msgTypes[33]
+	mi := &file_volume_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2696,7 @@ func (x *RebalanceRecord) String() string {
 func (*RebalanceRecord) ProtoMessage() {}
 
 func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[33]
+	mi := &file_volume_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2709,7 @@ func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRecord.ProtoReflect.Descriptor instead.
 func (*RebalanceRecord) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{33}
+	return file_volume_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RebalanceRecord) GetIncarnations() map[string]uint64 {
@@ -2689,7 +2733,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[34]
+	mi := &file_volume_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2745,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[34]
+	mi := &file_volume_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2758,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{34}
+	return file_volume_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -2925,7 +2969,10 @@ const file_volume_proto_rawDesc = "" +
 	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12<\n" +
 	"\rtraffic_class\x18\x02 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\"2\n" +
 	"\x16ReplicateBatchResponse\x12\x18\n" +
-	"\adurable\x18\x01 \x03(\bR\adurable\"/\n" +
+	"\adurable\x18\x01 \x03(\bR\adurable\".\n" +
+	"\vCachedBytes\x12\x1f\n" +
+	"\vbyte_counts\x18\x01 \x03(\rR\n" +
+	"byteCounts\"/\n" +
 	"\x11ReadBatchResponse\x12\x1a\n" +
 	"\bcontents\x18\x01 \x03(\fR\bcontents\"\x80\x01\n" +
 	"\x13DeleteChunksRequest\x121\n" +
@@ -3010,7 +3057,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\x88\x0e\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\xcb\x0e\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12M\n" +
 	"\n" +
@@ -3022,7 +3069,8 @@ const file_volume_proto_rawDesc = "" +
 	"\rDiscardChunks\x12\x1f.shotfs.v1.DiscardChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12J\n" +
 	"\x0fGetVolumeStatus\x12\x1e.shotfs.v1.VolumeStatusRequest\x1a\x17.shotfs.v1.VolumeStatus\x12T\n" +
 	"\x0eReplicateChunk\x12 .shotfs.v1.ReplicateChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12J\n" +
-	"\x0eReplicateBatch\x12\x15.shotfs.v1.ChunkBatch\x1a!.shotfs.v1.ReplicateBatchResponse\x12M\n" +
+	"\x0eReplicateBatch\x12\x15.shotfs.v1.ChunkBatch\x1a!.shotfs.v1.ReplicateBatchResponse\x12A\n" +
+	"\x10CountCachedBytes\x12\x15.shotfs.v1.ChunkBatch\x1a\x16.shotfs.v1.CachedBytes\x12M\n" +
 	"\x10CopyChunkOffSite\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse\x12P\n" +
 	"\fDeleteChunks\x12\x1e.shotfs.v1.DeleteChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12?\n" +
 	"\tReadStamp\x12\x1b.shotfs.v1.ReadStampRequest\x1a\x15.shotfs.v1.StoreStamp\x12L\n" +
@@ -3055,7 +3103,7 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),                // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                 // 1: shotfs.v1.VolumeScope
@@ -3086,127 +3134,130 @@ var file_volume_proto_goTypes = []any{
 	(*ReplicateChunkRequest)(nil),    // 26: shotfs.v1.ReplicateChunkRequest
 	(*ChunkBatch)(nil),               // 27: shotfs.v1.ChunkBatch
 	(*ReplicateBatchResponse)(nil),   // 28: shotfs.v1.ReplicateBatchResponse
-	(*ReadBatchResponse)(nil),        // 29: shotfs.v1.ReadBatchResponse
-	(*DeleteChunksRequest)(nil),      // 30: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),        // 31: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil),  // 32: shotfs.v1.AcquireBandwidthRequest
-	(*AcquireBandwidthResponse)(nil), // 33: shotfs.v1.AcquireBandwidthResponse
-	(*VolumeStatusRequest)(nil),      // 34: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),             // 35: shotfs.v1.VolumeStatus
-	(*RebalanceRecord)(nil),          // 36: shotfs.v1.RebalanceRecord
-	(*VolumeLinkStatus)(nil),         // 37: shotfs.v1.VolumeLinkStatus
-	nil,                              // 38: shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
-	nil,                              // 39: shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
-	nil,                              // 40: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	nil,                              // 41: shotfs.v1.RebalanceRecord.IncarnationsEntry
-	(*Chunk)(nil),                    // 42: shotfs.v1.Chunk
-	(*Error)(nil),                    // 43: shotfs.v1.Error
-	(*ChunkStamp)(nil),               // 44: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),            // 45: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                   // 46: shotfs.v1.NodeState
-	(*StoreProgress)(nil),            // 47: shotfs.v1.StoreProgress
-	(*ReadStampRequest)(nil),         // 48: shotfs.v1.ReadStampRequest
-	(*WriteStampRequest)(nil),        // 49: shotfs.v1.WriteStampRequest
-	(*SetDigestsRequest)(nil),        // 50: shotfs.v1.SetDigestsRequest
-	(*StoreStamp)(nil),               // 51: shotfs.v1.StoreStamp
-	(*SetDigestsResponse)(nil),       // 52: shotfs.v1.SetDigestsResponse
+	(*CachedBytes)(nil),              // 29: shotfs.v1.CachedBytes
+	(*ReadBatchResponse)(nil),        // 30: shotfs.v1.ReadBatchResponse
+	(*DeleteChunksRequest)(nil),      // 31: shotfs.v1.DeleteChunksRequest
+	(*StoreChunkRequest)(nil),        // 32: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil),  // 33: shotfs.v1.AcquireBandwidthRequest
+	(*AcquireBandwidthResponse)(nil), // 34: shotfs.v1.AcquireBandwidthResponse
+	(*VolumeStatusRequest)(nil),      // 35: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),             // 36: shotfs.v1.VolumeStatus
+	(*RebalanceRecord)(nil),          // 37: shotfs.v1.RebalanceRecord
+	(*VolumeLinkStatus)(nil),         // 38: shotfs.v1.VolumeLinkStatus
+	nil,                              // 39: shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	nil,                              // 40: shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
+	nil,                              // 41: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	nil,                              // 42: shotfs.v1.RebalanceRecord.IncarnationsEntry
+	(*Chunk)(nil),                    // 43: shotfs.v1.Chunk
+	(*Error)(nil),                    // 44: shotfs.v1.Error
+	(*ChunkStamp)(nil),               // 45: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),            // 46: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                   // 47: shotfs.v1.NodeState
+	(*StoreProgress)(nil),            // 48: shotfs.v1.StoreProgress
+	(*ReadStampRequest)(nil),         // 49: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),        // 50: shotfs.v1.WriteStampRequest
+	(*SetDigestsRequest)(nil),        // 51: shotfs.v1.SetDigestsRequest
+	(*StoreStamp)(nil),               // 52: shotfs.v1.StoreStamp
+	(*SetDigestsResponse)(nil),       // 53: shotfs.v1.SetDigestsResponse
 }
 var file_volume_proto_depIdxs = []int32{
-	42, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	43, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	6,  // 1: shotfs.v1.SaveChunkRequest.push:type_name -> shotfs.v1.PushOrder
 	0,  // 2: shotfs.v1.PushOrder.traffic_class:type_name -> shotfs.v1.TrafficClass
-	42, // 3: shotfs.v1.OfferChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	43, // 3: shotfs.v1.OfferChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	6,  // 4: shotfs.v1.OfferChunkRequest.order:type_name -> shotfs.v1.PushOrder
 	5,  // 5: shotfs.v1.SaveStripeRequest.header:type_name -> shotfs.v1.SaveChunkRequest
-	38, // 6: shotfs.v1.SaveStripeRequest.missed_fragment_by_node:type_name -> shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
-	39, // 7: shotfs.v1.SaveStripeRequest.missed_off_site:type_name -> shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
+	39, // 6: shotfs.v1.SaveStripeRequest.missed_fragment_by_node:type_name -> shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	40, // 7: shotfs.v1.SaveStripeRequest.missed_off_site:type_name -> shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
 	11, // 8: shotfs.v1.SaveStripeResponse.plan:type_name -> shotfs.v1.StripePlan
 	12, // 9: shotfs.v1.StripePlan.direct:type_name -> shotfs.v1.DirectRoute
-	42, // 10: shotfs.v1.AssembleChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	43, // 10: shotfs.v1.AssembleChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	6,  // 11: shotfs.v1.AssembleChunkRequest.push:type_name -> shotfs.v1.PushOrder
-	42, // 12: shotfs.v1.FragmentHeader.chunk:type_name -> shotfs.v1.Chunk
-	43, // 13: shotfs.v1.FragmentResponse.error:type_name -> shotfs.v1.Error
-	42, // 14: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
+	43, // 12: shotfs.v1.FragmentHeader.chunk:type_name -> shotfs.v1.Chunk
+	44, // 13: shotfs.v1.FragmentResponse.error:type_name -> shotfs.v1.Error
+	43, // 14: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
 	5,  // 15: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
 	1,  // 16: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	42, // 17: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	43, // 17: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 18: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
 	1,  // 19: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
 	19, // 20: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	42, // 21: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	43, // 21: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 22: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	44, // 23: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	45, // 23: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
 	22, // 24: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
-	44, // 25: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
-	42, // 26: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
+	45, // 25: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
+	43, // 26: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 27: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	42, // 28: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
-	40, // 29: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	42, // 30: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	43, // 28: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
+	41, // 29: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	43, // 30: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 31: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	42, // 32: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	43, // 32: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 33: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	42, // 34: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	43, // 34: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
 	0,  // 35: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
 	2,  // 36: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	45, // 37: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	42, // 38: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	46, // 37: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	43, // 38: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	1,  // 39: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
 	6,  // 40: shotfs.v1.StoreChunkRequest.push:type_name -> shotfs.v1.PushOrder
 	0,  // 41: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	46, // 42: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	37, // 43: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	36, // 44: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
-	47, // 45: shotfs.v1.VolumeStatus.store_progress:type_name -> shotfs.v1.StoreProgress
-	41, // 46: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
+	47, // 42: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	38, // 43: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	37, // 44: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
+	48, // 45: shotfs.v1.VolumeStatus.store_progress:type_name -> shotfs.v1.StoreProgress
+	42, // 46: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
 	5,  // 47: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
 	9,  // 48: shotfs.v1.Volume.SaveStripe:input_type -> shotfs.v1.SaveStripeRequest
 	16, // 49: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
 	17, // 50: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
 	20, // 51: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
 	25, // 52: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	34, // 53: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	35, // 53: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
 	26, // 54: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
 	27, // 55: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	5,  // 56: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
-	30, // 57: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	48, // 58: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	49, // 59: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	31, // 60: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	13, // 61: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
-	7,  // 62: shotfs.v1.Volume.OfferChunk:input_type -> shotfs.v1.OfferChunkRequest
-	23, // 63: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
-	24, // 64: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
-	50, // 65: shotfs.v1.Volume.GetSetDigests:input_type -> shotfs.v1.SetDigestsRequest
-	27, // 66: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	27, // 67: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	32, // 68: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 69: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	8,  // 70: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	10, // 71: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
-	8,  // 72: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
-	18, // 73: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	21, // 74: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 75: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	35, // 76: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 77: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	28, // 78: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	8,  // 79: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
-	4,  // 80: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	51, // 81: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
-	4,  // 82: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 83: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 84: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 85: shotfs.v1.Volume.OfferChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	18, // 86: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
-	4,  // 87: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
-	52, // 88: shotfs.v1.Volume.GetSetDigests:output_type -> shotfs.v1.SetDigestsResponse
-	29, // 89: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 90: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	33, // 91: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.AcquireBandwidthResponse
-	3,  // 92: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	70, // [70:93] is the sub-list for method output_type
-	47, // [47:70] is the sub-list for method input_type
+	27, // 56: shotfs.v1.Volume.CountCachedBytes:input_type -> shotfs.v1.ChunkBatch
+	5,  // 57: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
+	31, // 58: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	49, // 59: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	50, // 60: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	32, // 61: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	13, // 62: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
+	7,  // 63: shotfs.v1.Volume.OfferChunk:input_type -> shotfs.v1.OfferChunkRequest
+	23, // 64: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
+	24, // 65: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
+	51, // 66: shotfs.v1.Volume.GetSetDigests:input_type -> shotfs.v1.SetDigestsRequest
+	27, // 67: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	27, // 68: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	33, // 69: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 70: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	8,  // 71: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	10, // 72: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
+	8,  // 73: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
+	18, // 74: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	21, // 75: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 76: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	36, // 77: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 78: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	28, // 79: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	29, // 80: shotfs.v1.Volume.CountCachedBytes:output_type -> shotfs.v1.CachedBytes
+	8,  // 81: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
+	4,  // 82: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	52, // 83: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 84: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 85: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 86: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 87: shotfs.v1.Volume.OfferChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	18, // 88: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
+	4,  // 89: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
+	53, // 90: shotfs.v1.Volume.GetSetDigests:output_type -> shotfs.v1.SetDigestsResponse
+	30, // 91: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 92: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	34, // 93: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.AcquireBandwidthResponse
+	3,  // 94: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	71, // [71:95] is the sub-list for method output_type
+	47, // [47:71] is the sub-list for method input_type
 	47, // [47:47] is the sub-list for extension type_name
 	47, // [47:47] is the sub-list for extension extendee
 	0,  // [0:47] is the sub-list for field type_name
@@ -3220,14 +3271,14 @@ func file_volume_proto_init() {
 	file_common_proto_init()
 	file_maintenance_proto_init()
 	file_stamp_proto_init()
-	file_volume_proto_msgTypes[32].OneofWrappers = []any{}
+	file_volume_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

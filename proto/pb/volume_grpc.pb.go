@@ -30,6 +30,7 @@ const (
 	Volume_GetVolumeStatus_FullMethodName  = "/shotfs.v1.Volume/GetVolumeStatus"
 	Volume_ReplicateChunk_FullMethodName   = "/shotfs.v1.Volume/ReplicateChunk"
 	Volume_ReplicateBatch_FullMethodName   = "/shotfs.v1.Volume/ReplicateBatch"
+	Volume_CountCachedBytes_FullMethodName = "/shotfs.v1.Volume/CountCachedBytes"
 	Volume_CopyChunkOffSite_FullMethodName = "/shotfs.v1.Volume/CopyChunkOffSite"
 	Volume_DeleteChunks_FullMethodName     = "/shotfs.v1.Volume/DeleteChunks"
 	Volume_ReadStamp_FullMethodName        = "/shotfs.v1.Volume/ReadStamp"
@@ -69,6 +70,8 @@ type VolumeClient interface {
 	// ReplicateBatch is ReplicateChunk for many small chunks, to the receiver's site. It tries one
 	// source and one pair of volumes for each; the caller repeats the rest with ReplicateChunk.
 	ReplicateBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReplicateBatchResponse, error)
+	// CountCachedBytes reads no disk, and marks no chunk as used. It takes up to core.MaxListCount chunks of any size.
+	CountCachedBytes(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*CachedBytes, error)
 	// CopyChunkOffSite makes the off-site copy that SaveChunk deferred, and returns its location.
 	CopyChunkOffSite(ctx context.Context, in *SaveChunkRequest, opts ...grpc.CallOption) (*SaveChunkResponse, error)
 	DeleteChunks(ctx context.Context, in *DeleteChunksRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
@@ -205,6 +208,16 @@ func (c *volumeClient) ReplicateBatch(ctx context.Context, in *ChunkBatch, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReplicateBatchResponse)
 	err := c.cc.Invoke(ctx, Volume_ReplicateBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeClient) CountCachedBytes(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*CachedBytes, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CachedBytes)
+	err := c.cc.Invoke(ctx, Volume_CountCachedBytes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -386,6 +399,8 @@ type VolumeServer interface {
 	// ReplicateBatch is ReplicateChunk for many small chunks, to the receiver's site. It tries one
 	// source and one pair of volumes for each; the caller repeats the rest with ReplicateChunk.
 	ReplicateBatch(context.Context, *ChunkBatch) (*ReplicateBatchResponse, error)
+	// CountCachedBytes reads no disk, and marks no chunk as used. It takes up to core.MaxListCount chunks of any size.
+	CountCachedBytes(context.Context, *ChunkBatch) (*CachedBytes, error)
 	// CopyChunkOffSite makes the off-site copy that SaveChunk deferred, and returns its location.
 	CopyChunkOffSite(context.Context, *SaveChunkRequest) (*SaveChunkResponse, error)
 	DeleteChunks(context.Context, *DeleteChunksRequest) (*VolumeAcknowledgement, error)
@@ -449,6 +464,9 @@ func (UnimplementedVolumeServer) ReplicateChunk(context.Context, *ReplicateChunk
 }
 func (UnimplementedVolumeServer) ReplicateBatch(context.Context, *ChunkBatch) (*ReplicateBatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplicateBatch not implemented")
+}
+func (UnimplementedVolumeServer) CountCachedBytes(context.Context, *ChunkBatch) (*CachedBytes, error) {
+	return nil, status.Error(codes.Unimplemented, "method CountCachedBytes not implemented")
 }
 func (UnimplementedVolumeServer) CopyChunkOffSite(context.Context, *SaveChunkRequest) (*SaveChunkResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CopyChunkOffSite not implemented")
@@ -642,6 +660,24 @@ func _Volume_ReplicateBatch_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VolumeServer).ReplicateBatch(ctx, req.(*ChunkBatch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Volume_CountCachedBytes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChunkBatch)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).CountCachedBytes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_CountCachedBytes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).CountCachedBytes(ctx, req.(*ChunkBatch))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -910,6 +946,10 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReplicateBatch",
 			Handler:    _Volume_ReplicateBatch_Handler,
+		},
+		{
+			MethodName: "CountCachedBytes",
+			Handler:    _Volume_CountCachedBytes_Handler,
 		},
 		{
 			MethodName: "CopyChunkOffSite",
