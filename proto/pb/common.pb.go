@@ -268,6 +268,8 @@ type Chunk struct {
 	BucketGeneration uint32                 `protobuf:"varint,7,opt,name=bucket_generation,json=bucketGeneration,proto3" json:"bucket_generation,omitempty"` // Generation in the key of the bucket's copy.
 	InlineData       []byte                 `protobuf:"bytes,8,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`                    // Present while locations contains core.LocationInline.
 	New              bool                   `protobuf:"varint,9,opt,name=new,proto3" json:"new,omitempty"`                                                   // In a commit only: no earlier commit has named this chunk.
+	// In answers, and never stored: the bucket's copy was verified, and every other location then dropped.
+	Archived bool `protobuf:"varint,10,opt,name=archived,proto3" json:"archived,omitempty"`
 	// With new: the core.LocationSet that may store a copy of an upload that did not complete. Ignored below cluster version 4.
 	AbandonedLocations uint64 `protobuf:"varint,50,opt,name=abandoned_locations,json=abandonedLocations,proto3" json:"abandoned_locations,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -363,6 +365,13 @@ func (x *Chunk) GetInlineData() []byte {
 func (x *Chunk) GetNew() bool {
 	if x != nil {
 		return x.New
+	}
+	return false
+}
+
+func (x *Chunk) GetArchived() bool {
+	if x != nil {
+		return x.Archived
 	}
 	return false
 }
@@ -1481,7 +1490,7 @@ const file_common_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12!\n" +
 	"\fnot_executed\x18\x04 \x01(\bR\vnotExecuted\x12-\n" +
-	"\x12outage_nanoseconds\x18\x05 \x01(\x03R\x11outageNanoseconds\"\xb2\x02\n" +
+	"\x12outage_nanoseconds\x18\x05 \x01(\x03R\x11outageNanoseconds\"\xce\x02\n" +
 	"\x05Chunk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -1494,7 +1503,9 @@ const file_common_proto_rawDesc = "" +
 	"\x11bucket_generation\x18\a \x01(\rR\x10bucketGeneration\x12\x1f\n" +
 	"\vinline_data\x18\b \x01(\fR\n" +
 	"inlineData\x12\x10\n" +
-	"\x03new\x18\t \x01(\bR\x03new\x12/\n" +
+	"\x03new\x18\t \x01(\bR\x03new\x12\x1a\n" +
+	"\barchived\x18\n" +
+	" \x01(\bR\barchived\x12/\n" +
 	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\xc3\x02\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +

@@ -3076,8 +3076,10 @@ type LocationChange struct {
 	Location           uint32                 `protobuf:"varint,2,opt,name=location,proto3" json:"location,omitempty"`
 	Chunks             []*ChunkStamp          `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`                                                    // A chunk whose generation has changed is skipped.
 	ConfirmedLocations uint64                 `protobuf:"varint,4,opt,name=confirmed_locations,json=confirmedLocations,proto3" json:"confirmed_locations,omitempty"` // For a drop: the locations that just confirmed every chunk.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For a drop, from cluster version 5: location is the bucket, whose copy stays. Every other location is dropped.
+	Archives      bool `protobuf:"varint,5,opt,name=archives,proto3" json:"archives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocationChange) Reset() {
@@ -3136,6 +3138,13 @@ func (x *LocationChange) GetConfirmedLocations() uint64 {
 		return x.ConfirmedLocations
 	}
 	return 0
+}
+
+func (x *LocationChange) GetArchives() bool {
+	if x != nil {
+		return x.Archives
+	}
+	return false
 }
 
 // AddLocations reports new durable copies. Changes that no longer apply are skipped.
@@ -3851,12 +3860,13 @@ const file_mutation_proto_rawDesc = "" +
 	"\x04heir\x18\x02 \x01(\rR\x04heir\x12/\n" +
 	"\x13require_unreachable\x18\x03 \x01(\bR\x12requireUnreachable\"/\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\xa2\x01\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xbe\x01\n" +
 	"\x0eLocationChange\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\rR\blocation\x12-\n" +
 	"\x06chunks\x18\x03 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06chunks\x12/\n" +
-	"\x13confirmed_locations\x18\x04 \x01(\x04R\x12confirmedLocations\"C\n" +
+	"\x13confirmed_locations\x18\x04 \x01(\x04R\x12confirmedLocations\x12\x1a\n" +
+	"\barchives\x18\x05 \x01(\bR\barchives\"C\n" +
 	"\fAddLocations\x123\n" +
 	"\achanges\x18\x01 \x03(\v2\x19.shotfs.v1.LocationChangeR\achanges\"D\n" +
 	"\rDropLocations\x123\n" +

@@ -254,9 +254,10 @@ type FileLocation struct {
 	Origin          uint32                 `protobuf:"varint,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	PlaceOn         uint64                 `protobuf:"varint,8,opt,name=place_on,json=placeOn,proto3" json:"place_on,omitempty"` // A core.LocationSet, like the next three.
 	Allowed         uint64                 `protobuf:"varint,9,opt,name=allowed,proto3" json:"allowed,omitempty"`
-	Missing         uint64                 `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"` // Locations that lack a chunk that they should hold.
-	Surplus         uint64                 `protobuf:"varint,11,opt,name=surplus,proto3" json:"surplus,omitempty"` // Locations that hold a chunk that is due to be dropped.
-	Problem         string                 `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`  // Why this site last failed to align the file.
+	Missing         uint64                 `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`                                       // Locations that lack a chunk that they should hold.
+	Surplus         uint64                 `protobuf:"varint,11,opt,name=surplus,proto3" json:"surplus,omitempty"`                                       // Locations that hold a chunk that is due to be dropped.
+	Problem         string                 `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`                                        // Why this site last failed to align the file.
+	LacksMultiSite  bool                   `protobuf:"varint,13,opt,name=lacks_multi_site,json=lacksMultiSite,proto3" json:"lacks_multi_site,omitempty"` // The rules name only the bucket, which no site declares multi_site.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -375,6 +376,13 @@ func (x *FileLocation) GetProblem() string {
 	return ""
 }
 
+func (x *FileLocation) GetLacksMultiSite() bool {
+	if x != nil {
+		return x.LacksMultiSite
+	}
+	return false
+}
+
 type SurveyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -458,6 +466,9 @@ type Survey struct {
 	Links            []*LinkUsage              `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`                                             // The transfers that alignment still needs.
 	MisalignedPaths  [][]byte                  `protobuf:"bytes,10,rep,name=misaligned_paths,json=misalignedPaths,proto3" json:"misaligned_paths,omitempty"` // The first few.
 	SiteDurability   *FileUsage                `protobuf:"bytes,11,opt,name=site_durability,json=siteDurability,proto3" json:"site_durability,omitempty"`    // The part of unprotected that `durability: site` permits.
+	Archived         *FileUsage                `protobuf:"bytes,12,opt,name=archived,proto3" json:"archived,omitempty"`                                      // Files, and bytes of chunks, that only the bucket holds. See Chunk.archived.
+	Unarchivable     *FileUsage                `protobuf:"bytes,13,opt,name=unarchivable,proto3" json:"unarchivable,omitempty"`                              // Those that the rules place only in the bucket, and that stay at a site because of archive_blocker.
+	ArchiveBlocker   string                    `protobuf:"bytes,14,opt,name=archive_blocker,json=archiveBlocker,proto3" json:"archive_blocker,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -567,6 +578,27 @@ func (x *Survey) GetSiteDurability() *FileUsage {
 		return x.SiteDurability
 	}
 	return nil
+}
+
+func (x *Survey) GetArchived() *FileUsage {
+	if x != nil {
+		return x.Archived
+	}
+	return nil
+}
+
+func (x *Survey) GetUnarchivable() *FileUsage {
+	if x != nil {
+		return x.Unarchivable
+	}
+	return nil
+}
+
+func (x *Survey) GetArchiveBlocker() string {
+	if x != nil {
+		return x.ArchiveBlocker
+	}
+	return ""
 }
 
 type LocationUsage struct {
@@ -1160,6 +1192,8 @@ type SitePlacementStatus struct {
 	RefillPending     bool           `protobuf:"varint,50,opt,name=refill_pending,json=refillPending,proto3" json:"refill_pending,omitempty"`             // With audit_path: the site's volumes have not finished restoring their copies.
 	InSaveReserve     bool           `protobuf:"varint,120,opt,name=in_save_reserve,json=inSaveReserve,proto3" json:"in_save_reserve,omitempty"`          // The free space is needed for saves, so the site takes no repair while a location is silent.
 	SecondsUntilFull  uint64         `protobuf:"varint,121,opt,name=seconds_until_full,json=secondsUntilFull,proto3" json:"seconds_until_full,omitempty"` // At the recent growth. Zero if the volumes do not grow.
+	MultiSiteBucket   string         `protobuf:"bytes,12,opt,name=multi_site_bucket,json=multiSiteBucket,proto3" json:"multi_site_bucket,omitempty"`      // The name of the bucket, if the site's configuration has `redundancy: multi_site`.
+	HasLostObject     bool           `protobuf:"varint,13,opt,name=has_lost_object,json=hasLostObject,proto3" json:"has_lost_object,omitempty"`           // An audit at the site has found that the bucket lost an archived chunk.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1290,6 +1324,20 @@ func (x *SitePlacementStatus) GetSecondsUntilFull() uint64 {
 		return x.SecondsUntilFull
 	}
 	return 0
+}
+
+func (x *SitePlacementStatus) GetMultiSiteBucket() string {
+	if x != nil {
+		return x.MultiSiteBucket
+	}
+	return ""
+}
+
+func (x *SitePlacementStatus) GetHasLostObject() bool {
+	if x != nil {
+		return x.HasLostObject
+	}
+	return false
 }
 
 type PrefetchPin struct {
@@ -1586,6 +1634,7 @@ type PlacementCheckpoint struct {
 	VolumeIncarnations map[string]uint64         `protobuf:"bytes,7,rep,name=volume_incarnations,json=volumeIncarnations,proto3" json:"volume_incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // When the last audit was scheduled. Zero for a silent volume.
 	RecoveryMarker     uint64                    `protobuf:"varint,8,opt,name=recovery_marker,json=recoveryMarker,proto3" json:"recovery_marker,omitempty"`                                                                                        // Likewise. See namespace.View.GetRecoveryMarker.
 	Continuity         *StorageContinuity        `protobuf:"bytes,120,opt,name=continuity,proto3" json:"continuity,omitempty"`
+	MultiSitePeers     uint64                    `protobuf:"varint,9,opt,name=multi_site_peers,json=multiSitePeers,proto3" json:"multi_site_peers,omitempty"` // core.LocationSet of the other sites whose last status had this site's bucket as multi_site_bucket.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1683,16 +1732,24 @@ func (x *PlacementCheckpoint) GetContinuity() *StorageContinuity {
 	return nil
 }
 
+func (x *PlacementCheckpoint) GetMultiSitePeers() uint64 {
+	if x != nil {
+		return x.MultiSitePeers
+	}
+	return 0
+}
+
 // PlacementTopology has the core.LocationSet values that desired locations depend on.
 type PlacementTopology struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Existing      uint64                 `protobuf:"varint,1,opt,name=existing,proto3" json:"existing,omitempty"`
-	Lost          uint64                 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
-	Full          uint64                 `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
-	Transit       uint64                 `protobuf:"varint,8,opt,name=transit,proto3" json:"transit,omitempty"`
-	Reserved      uint64                 `protobuf:"varint,120,opt,name=reserved,proto3" json:"reserved,omitempty"` // Sites that are in their save reserve. Zero unless a location is lost.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Existing        uint64                 `protobuf:"varint,1,opt,name=existing,proto3" json:"existing,omitempty"`
+	Lost            uint64                 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	Full            uint64                 `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Transit         uint64                 `protobuf:"varint,8,opt,name=transit,proto3" json:"transit,omitempty"`
+	Reserved        uint64                 `protobuf:"varint,120,opt,name=reserved,proto3" json:"reserved,omitempty"`                                      // Sites that are in their save reserve. Zero unless a location is lost.
+	MultiSiteBucket bool                   `protobuf:"varint,9,opt,name=multi_site_bucket,json=multiSiteBucket,proto3" json:"multi_site_bucket,omitempty"` // A counting site declares it.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlacementTopology) Reset() {
@@ -1758,6 +1815,13 @@ func (x *PlacementTopology) GetReserved() uint64 {
 		return x.Reserved
 	}
 	return 0
+}
+
+func (x *PlacementTopology) GetMultiSiteBucket() bool {
+	if x != nil {
+		return x.MultiSiteBucket
+	}
+	return false
 }
 
 type PrefetchPins struct {
@@ -2265,7 +2329,7 @@ const file_placement_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\")\n" +
 	"\x11LocateFileRequest\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x04R\x05inode\"\xcc\x03\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\"\xf6\x03\n" +
 	"\fFileLocation\x12%\n" +
 	"\x0eversion_number\x18\x01 \x01(\x04R\rversionNumber\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x14\n" +
@@ -2279,7 +2343,8 @@ const file_placement_proto_rawDesc = "" +
 	"\amissing\x18\n" +
 	" \x01(\x04R\amissing\x12\x18\n" +
 	"\asurplus\x18\v \x01(\x04R\asurplus\x12\x18\n" +
-	"\aproblem\x18\f \x01(\tR\aproblem\x1aB\n" +
+	"\aproblem\x18\f \x01(\tR\aproblem\x12(\n" +
+	"\x10lacks_multi_site\x18\r \x01(\bR\x0elacksMultiSite\x1aB\n" +
 	"\x14BytesByLocationEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x01\n" +
@@ -2289,7 +2354,7 @@ const file_placement_proto_rawDesc = "" +
 	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeleted\x12\x1f\n" +
 	"\vtotals_only\x18Z \x01(\bR\n" +
 	"totalsOnlyB\x10\n" +
-	"\x0e_policy_source\"\xfc\x04\n" +
+	"\x0e_policy_source\"\x91\x06\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fpolicy_revision\x18\x01 \x01(\x04R\x0epolicyRevision\x12*\n" +
 	"\x05total\x18\x02 \x01(\v2\x14.shotfs.v1.FileUsageR\x05total\x124\n" +
@@ -2304,7 +2369,10 @@ const file_placement_proto_rawDesc = "" +
 	"\x05links\x18\t \x03(\v2\x14.shotfs.v1.LinkUsageR\x05links\x12)\n" +
 	"\x10misaligned_paths\x18\n" +
 	" \x03(\fR\x0fmisalignedPaths\x12=\n" +
-	"\x0fsite_durability\x18\v \x01(\v2\x14.shotfs.v1.FileUsageR\x0esiteDurability\x1aV\n" +
+	"\x0fsite_durability\x18\v \x01(\v2\x14.shotfs.v1.FileUsageR\x0esiteDurability\x120\n" +
+	"\barchived\x18\f \x01(\v2\x14.shotfs.v1.FileUsageR\barchived\x128\n" +
+	"\funarchivable\x18\r \x01(\v2\x14.shotfs.v1.FileUsageR\funarchivable\x12'\n" +
+	"\x0farchive_blocker\x18\x0e \x01(\tR\x0earchiveBlocker\x1aV\n" +
 	"\x0eLocationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.LocationUsageR\x05value:\x028\x01\"\xf7\x01\n" +
@@ -2354,7 +2422,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06survey\x18\x02 \x01(\v2\x11.shotfs.v1.SurveyR\x06survey\x12\x1f\n" +
 	"\vsurvey_time\x18\x03 \x01(\x03R\n" +
 	"surveyTime\x12'\n" +
-	"\x0fsurvey_outdated\x18\x04 \x01(\bR\x0esurveyOutdated\"\xa2\x04\n" +
+	"\x0fsurvey_outdated\x18\x04 \x01(\bR\x0esurveyOutdated\"\xf6\x04\n" +
 	"\x13SitePlacementStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
@@ -2370,7 +2438,9 @@ const file_placement_proto_rawDesc = "" +
 	"\raudit_pending\x18\v \x01(\bR\fauditPending\x12%\n" +
 	"\x0erefill_pending\x182 \x01(\bR\rrefillPending\x12&\n" +
 	"\x0fin_save_reserve\x18x \x01(\bR\rinSaveReserve\x12,\n" +
-	"\x12seconds_until_full\x18y \x01(\x04R\x10secondsUntilFull\"<\n" +
+	"\x12seconds_until_full\x18y \x01(\x04R\x10secondsUntilFull\x12*\n" +
+	"\x11multi_site_bucket\x18\f \x01(\tR\x0fmultiSiteBucket\x12&\n" +
+	"\x0fhas_lost_object\x18\r \x01(\bR\rhasLostObject\"<\n" +
 	"\vPrefetchPin\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
 	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xca\x02\n" +
@@ -2392,7 +2462,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x0eExpiryPosition\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12%\n" +
-	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\xac\x05\n" +
+	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\xd6\x05\n" +
 	"\x13PlacementCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vfeed_vector\x18\x02 \x03(\x04R\n" +
@@ -2406,19 +2476,21 @@ const file_placement_proto_rawDesc = "" +
 	"\x0frecovery_marker\x18\b \x01(\x04R\x0erecoveryMarker\x12<\n" +
 	"\n" +
 	"continuity\x18x \x01(\v2\x1c.shotfs.v1.StorageContinuityR\n" +
-	"continuity\x1aX\n" +
+	"continuity\x12(\n" +
+	"\x10multi_site_peers\x18\t \x01(\x04R\x0emultiSitePeers\x1aX\n" +
 	"\x10ActiveTasksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.PlacementTaskR\x05value:\x028\x01\x1aE\n" +
 	"\x17VolumeIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8d\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb9\x01\n" +
 	"\x11PlacementTopology\x12\x1a\n" +
 	"\bexisting\x18\x01 \x01(\x04R\bexisting\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\x04R\x04full\x12\x18\n" +
 	"\atransit\x18\b \x01(\x04R\atransit\x12\x1a\n" +
-	"\breserved\x18x \x01(\x04R\breserved\":\n" +
+	"\breserved\x18x \x01(\x04R\breserved\x12*\n" +
+	"\x11multi_site_bucket\x18\t \x01(\bR\x0fmultiSiteBucket\":\n" +
 	"\fPrefetchPins\x12*\n" +
 	"\x04pins\x18\x01 \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins\"\xf4\x01\n" +
 	"\fInputRequest\x12\x1a\n" +
@@ -2540,60 +2612,62 @@ var file_placement_proto_depIdxs = []int32{
 	9,  // 5: shotfs.v1.Survey.rules:type_name -> shotfs.v1.RuleAlignment
 	10, // 6: shotfs.v1.Survey.links:type_name -> shotfs.v1.LinkUsage
 	3,  // 7: shotfs.v1.Survey.site_durability:type_name -> shotfs.v1.FileUsage
-	3,  // 8: shotfs.v1.LocationUsage.current:type_name -> shotfs.v1.FileUsage
-	3,  // 9: shotfs.v1.LocationUsage.retained:type_name -> shotfs.v1.FileUsage
-	3,  // 10: shotfs.v1.LocationUsage.to_add:type_name -> shotfs.v1.FileUsage
-	3,  // 11: shotfs.v1.LocationUsage.to_drop:type_name -> shotfs.v1.FileUsage
-	3,  // 12: shotfs.v1.LocationUsage.sole:type_name -> shotfs.v1.FileUsage
-	3,  // 13: shotfs.v1.RuleAlignment.matched:type_name -> shotfs.v1.FileUsage
-	3,  // 14: shotfs.v1.RuleAlignment.misaligned:type_name -> shotfs.v1.FileUsage
-	3,  // 15: shotfs.v1.LinkUsage.usage:type_name -> shotfs.v1.FileUsage
-	3,  // 16: shotfs.v1.TreeProgress.done:type_name -> shotfs.v1.FileUsage
-	14, // 17: shotfs.v1.TreeProgress.problems:type_name -> shotfs.v1.FileProblem
-	17, // 18: shotfs.v1.PlacementStatus.sites:type_name -> shotfs.v1.SitePlacementStatus
-	7,  // 19: shotfs.v1.PlacementStatus.survey:type_name -> shotfs.v1.Survey
-	14, // 20: shotfs.v1.SitePlacementStatus.problems:type_name -> shotfs.v1.FileProblem
-	18, // 21: shotfs.v1.SitePlacementStatus.pins:type_name -> shotfs.v1.PrefetchPin
-	20, // 22: shotfs.v1.PlacementTask.stack:type_name -> shotfs.v1.WalkPosition
-	21, // 23: shotfs.v1.WalkPosition.after_expiry:type_name -> shotfs.v1.ExpiryPosition
-	33, // 24: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
-	23, // 25: shotfs.v1.PlacementCheckpoint.topology:type_name -> shotfs.v1.PlacementTopology
-	34, // 26: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
-	37, // 27: shotfs.v1.PlacementCheckpoint.continuity:type_name -> shotfs.v1.StorageContinuity
-	18, // 28: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
-	26, // 29: shotfs.v1.InputRequest.list:type_name -> shotfs.v1.InputList
-	27, // 30: shotfs.v1.InputList.aliases:type_name -> shotfs.v1.PathAlias
-	38, // 31: shotfs.v1.InputList.credentials:type_name -> shotfs.v1.Credentials
-	39, // 32: shotfs.v1.InputResult.error:type_name -> shotfs.v1.Error
-	29, // 33: shotfs.v1.InputResult.problems:type_name -> shotfs.v1.InputProblem
-	13, // 34: shotfs.v1.InputResult.progress:type_name -> shotfs.v1.TreeProgress
-	30, // 35: shotfs.v1.InputResult.sites:type_name -> shotfs.v1.SiteLocality
-	3,  // 36: shotfs.v1.SiteLocality.total:type_name -> shotfs.v1.FileUsage
-	35, // 37: shotfs.v1.SiteLocality.bytes_by_holders:type_name -> shotfs.v1.SiteLocality.BytesByHoldersEntry
-	36, // 38: shotfs.v1.SiteLocality.outbound_rates:type_name -> shotfs.v1.SiteLocality.OutboundRatesEntry
-	8,  // 39: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
-	19, // 40: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
-	4,  // 41: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
-	6,  // 42: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
-	11, // 43: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
-	12, // 44: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
-	25, // 45: shotfs.v1.Placement.ProcessInputs:input_type -> shotfs.v1.InputRequest
-	15, // 46: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
-	2,  // 47: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
-	1,  // 48: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
-	5,  // 49: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
-	7,  // 50: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
-	13, // 51: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
-	13, // 52: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
-	28, // 53: shotfs.v1.Placement.ProcessInputs:output_type -> shotfs.v1.InputResult
-	16, // 54: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
-	0,  // 55: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
-	0,  // 56: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
-	49, // [49:57] is the sub-list for method output_type
-	41, // [41:49] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	3,  // 8: shotfs.v1.Survey.archived:type_name -> shotfs.v1.FileUsage
+	3,  // 9: shotfs.v1.Survey.unarchivable:type_name -> shotfs.v1.FileUsage
+	3,  // 10: shotfs.v1.LocationUsage.current:type_name -> shotfs.v1.FileUsage
+	3,  // 11: shotfs.v1.LocationUsage.retained:type_name -> shotfs.v1.FileUsage
+	3,  // 12: shotfs.v1.LocationUsage.to_add:type_name -> shotfs.v1.FileUsage
+	3,  // 13: shotfs.v1.LocationUsage.to_drop:type_name -> shotfs.v1.FileUsage
+	3,  // 14: shotfs.v1.LocationUsage.sole:type_name -> shotfs.v1.FileUsage
+	3,  // 15: shotfs.v1.RuleAlignment.matched:type_name -> shotfs.v1.FileUsage
+	3,  // 16: shotfs.v1.RuleAlignment.misaligned:type_name -> shotfs.v1.FileUsage
+	3,  // 17: shotfs.v1.LinkUsage.usage:type_name -> shotfs.v1.FileUsage
+	3,  // 18: shotfs.v1.TreeProgress.done:type_name -> shotfs.v1.FileUsage
+	14, // 19: shotfs.v1.TreeProgress.problems:type_name -> shotfs.v1.FileProblem
+	17, // 20: shotfs.v1.PlacementStatus.sites:type_name -> shotfs.v1.SitePlacementStatus
+	7,  // 21: shotfs.v1.PlacementStatus.survey:type_name -> shotfs.v1.Survey
+	14, // 22: shotfs.v1.SitePlacementStatus.problems:type_name -> shotfs.v1.FileProblem
+	18, // 23: shotfs.v1.SitePlacementStatus.pins:type_name -> shotfs.v1.PrefetchPin
+	20, // 24: shotfs.v1.PlacementTask.stack:type_name -> shotfs.v1.WalkPosition
+	21, // 25: shotfs.v1.WalkPosition.after_expiry:type_name -> shotfs.v1.ExpiryPosition
+	33, // 26: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
+	23, // 27: shotfs.v1.PlacementCheckpoint.topology:type_name -> shotfs.v1.PlacementTopology
+	34, // 28: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
+	37, // 29: shotfs.v1.PlacementCheckpoint.continuity:type_name -> shotfs.v1.StorageContinuity
+	18, // 30: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
+	26, // 31: shotfs.v1.InputRequest.list:type_name -> shotfs.v1.InputList
+	27, // 32: shotfs.v1.InputList.aliases:type_name -> shotfs.v1.PathAlias
+	38, // 33: shotfs.v1.InputList.credentials:type_name -> shotfs.v1.Credentials
+	39, // 34: shotfs.v1.InputResult.error:type_name -> shotfs.v1.Error
+	29, // 35: shotfs.v1.InputResult.problems:type_name -> shotfs.v1.InputProblem
+	13, // 36: shotfs.v1.InputResult.progress:type_name -> shotfs.v1.TreeProgress
+	30, // 37: shotfs.v1.InputResult.sites:type_name -> shotfs.v1.SiteLocality
+	3,  // 38: shotfs.v1.SiteLocality.total:type_name -> shotfs.v1.FileUsage
+	35, // 39: shotfs.v1.SiteLocality.bytes_by_holders:type_name -> shotfs.v1.SiteLocality.BytesByHoldersEntry
+	36, // 40: shotfs.v1.SiteLocality.outbound_rates:type_name -> shotfs.v1.SiteLocality.OutboundRatesEntry
+	8,  // 41: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
+	19, // 42: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
+	4,  // 43: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
+	6,  // 44: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
+	11, // 45: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
+	12, // 46: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
+	25, // 47: shotfs.v1.Placement.ProcessInputs:input_type -> shotfs.v1.InputRequest
+	15, // 48: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
+	2,  // 49: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
+	1,  // 50: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
+	5,  // 51: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
+	7,  // 52: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
+	13, // 53: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
+	13, // 54: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
+	28, // 55: shotfs.v1.Placement.ProcessInputs:output_type -> shotfs.v1.InputResult
+	16, // 56: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
+	0,  // 57: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
+	0,  // 58: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
+	51, // [51:59] is the sub-list for method output_type
+	43, // [43:51] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
