@@ -67,7 +67,7 @@ These stand for events that nothing exposes:
 | Beside six other scripts on those cores, with a busy disk | 60.02% |
 
 In the starved run the volumes stored less than they received in most samples, so the link was not the bottleneck, and too few samples counted.
-The script then judges the totals, which include the stalls. It is unchanged: it reads a clock, so the test runner gives it cores of its own.
+The script judges the totals, which include the stalls. It has a time bound, so the test runner gives it cores of its own.
 A disk that is slow for the whole run can still fail it.
 
 ## Review

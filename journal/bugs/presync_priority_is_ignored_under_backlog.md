@@ -18,3 +18,6 @@
   In 10 runs it began within 0.2 s of the first class.
 - **The discarded samples are limited.** The script fell back to the totals when it had too few samples, and discarded any number.
   It now fails after more than 10 discarded samples, whatever the stall's cause, and always judges 10 kept ones.
+- **The original script is back.** The sampling one still accepted 20 s of stalls that the volumes cause themselves, and a start 25 s after the policy.
+  Scripts now run on tmpfs where it has room, which removes the disk stalls. The original gave `high` 76% in four runs on tmpfs and two on a disk,
+  each beside other tests on four cores. Where scripts share a disk, a stall of 10 s can still fail it.

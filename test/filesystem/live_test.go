@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
@@ -23,6 +24,9 @@ var flagsByLogName = map[string]int{
 
 func TestLiveFiles(t *testing.T) {
 	options := newClusterOptions()
+	// With two sites, the bucket would stand in for the other during the outage.
+	options.Topology = devcluster.NewUniformTopology(roundTrip, "lon", "van", "mum")
+	options.Topology.MetaCount = *metaCount
 	options.Configure = func(cluster *config.Cluster) { cluster.SaveTimeout = config.Duration(10 * time.Second) }
 	cluster := harness.StartCluster(t, options)
 	cluster.Run(t, "policy", "apply", harness.WritePolicy(t, "match: /*/*.out, live: true", "match: /*/whole.log, live: false"))
@@ -175,6 +179,7 @@ func testOutageLosesAndRepeatsNoLine(t *testing.T, w workspace) {
 	logs.addBytes(100)
 	logs.waitUntilVisible(w.remote)
 	require.NoError(t, w.cluster.Partition(t.Context(), "lon", "van")) // The bucket takes the chunks, so the commits are in doubt.
+	require.NoError(t, w.cluster.Partition(t.Context(), "lon", "mum"))
 	logs.addBytes(200)
 	w.waitForMountMetric(t, "lon-mount-1", "shotfs_mount_failed_live_saves_total", func(count float64) bool { return int(count) >= len(flagsByLogName) })
 	logs.addBytes(300)

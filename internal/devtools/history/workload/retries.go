@@ -31,6 +31,18 @@ func (c *client) discardFailedSave(failure *pb.MountFailure) {
 	_, _ = c.callMount(pb.MountOperation_MOUNT_OPERATION_DISCARD_SAVE, failure.GetSaveId()) // An automatic retry may have removed it.
 }
 
+// isExpectedRefusal reports whether err is a valid reason to refuse the retry of a save of path.
+func isExpectedRefusal(err error, path string) bool {
+	switch core.GetKind(err) {
+	case core.KindConflict, core.KindExists, core.KindNotFound, core.KindUnsupported:
+		return true
+	case core.KindQuotaExceeded:
+		return isLimitedPath(path)
+	default:
+		return false
+	}
+}
+
 // retryFailedSaves retries what the mount has not retried by itself, the bytes of
 // killed writers included, and discards what the mount refuses. It stops at a failure and,
 // with leavesAutomaticRetries, at a save that the mount will retry.
@@ -62,12 +74,10 @@ func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 		outcome := c.recordOperation(retry, func(operation call) error {
 			operation.beginSave()
 			_, err := c.callMount(pb.MountOperation_MOUNT_OPERATION_RETRY_SAVE, failure.GetSaveId())
-			switch core.GetKind(err) {
-			case core.KindConflict, core.KindExists, core.KindNotFound, core.KindUnsupported, core.KindQuotaExceeded:
+			if isExpectedRefusal(err, path) {
 				return fmt.Errorf("%w: %w", errRefused, err)
-			default:
-				return err
 			}
+			return err
 		}).Outcome
 		if outcome == history.OutcomeRefused {
 			c.discardFailedSave(failure)
