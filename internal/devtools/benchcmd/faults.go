@@ -38,51 +38,58 @@ with faults that you inject.
 Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 		Args: cobra.NoArgs,
 	}
-	command.AddCommand(newFaultsRecordCommand(), newFaultsAuditCommand(), newFaultsCheckCommand())
+	command.AddCommand(newFaultsSoakCommand(), newFaultsRecordCommand(), newFaultsAuditCommand(), newFaultsCheckCommand())
 	options := faultrun.Options{Cluster: devcluster.Options{Topology: devcluster.NewThreeSiteTopology()}}
 	flags := command.Flags()
-	topologyPath := flags.String("topology", "", "topology `FILE` (default: three sites)")
 	flags.IntVar(&options.FaultCount, "faults", 50, "`NUMBER` of faults")
 	flags.StringSliceVar(&options.Kinds, "kinds", nil, "inject only these `KINDS` of fault")
 	flags.Uint64Var(&options.Seed, "seed", 1, "`NUMBER` that determines the schedule")
-	mountCount := flags.Uint16("mounts", 2, "`NUMBER` of mounts per site; with 4 or more they also read from each other")
-	flags.Float64Var(&options.Load, "load", 1, loadFlagUsage)
 	flags.BoolVar(&options.HasQuota, "quota", false, "also save into directories that are at their quotas")
 	flags.BoolVar(&options.HasSnapshots, "snapshots", false, snapshotsFlagUsage)
+	runInDirectory := addFaultRunFlags(command, &options, "three sites", 2, 1)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runInDirectory(func() error { return options.Validate() }, func() error { return runFaults(command, options) })
+	}
+	return command
+}
+
+// addFaultRunFlags adds the flags of the cluster and its clients. The returned function completes
+// options from them, and calls validate and then run. It removes a temporary directory unless run fails.
+func addFaultRunFlags(command *cobra.Command, options *faultrun.Options, defaultTopology string, defaultMountCount uint16, defaultLoad float64) func(validate, run func() error) error {
+	flags := command.Flags()
+	topologyPath := flags.String("topology", "", "topology `FILE` (default: "+defaultTopology+")")
+	mountCount := flags.Uint16("mounts", defaultMountCount, "`NUMBER` of mounts per site; with 4 or more they also read from each other")
+	flags.Float64Var(&options.Load, "load", defaultLoad, loadFlagUsage)
 	flags.StringVar(&options.Cluster.Directory, "output", "", "keep the cluster, its logs and the histories in `DIR` (default: keep them only after a failure)")
 	console.AddJSONFlag(command)
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+	return func(validate, run func() error) (err error) {
 		options.Cluster.MountCount = int(*mountCount)
-		if *topologyPath != "" {
+		options.Cluster.Binary, err = os.Executable()
+		if err == nil && *topologyPath != "" {
 			options.Cluster.Topology, err = devcluster.LoadTopology(*topologyPath)
-			if err != nil {
-				return err
-			}
 		}
-		if err := options.Validate(); err != nil {
+		if err == nil {
+			err = validate()
+		}
+		if err != nil {
 			return err
 		}
 		if options.Cluster.Directory != "" {
-			return runFaults(command, options)
+			return run()
 		}
 		options.Cluster.Directory, err = os.MkdirTemp("", "shotfs-faults-")
 		if err != nil {
 			return err
 		}
-		err = runFaults(command, options)
+		err = run()
 		if err != nil && command.Context().Err() == nil {
 			return fmt.Errorf("%w\nthe logs and histories are in %s", err, options.Cluster.Directory)
 		}
 		return errors.Join(err, os.RemoveAll(options.Cluster.Directory))
 	}
-	return command
 }
 
-func runFaults(command *cobra.Command, options faultrun.Options) (err error) {
-	options.Cluster.Binary, err = os.Executable()
-	if err != nil {
-		return err
-	}
+func runFaults(command *cobra.Command, options faultrun.Options) error {
 	progress := console.StartProgress(command, "Injecting faults")
 	options.ReportProgress = progress.SetCompleted
 	report, err := faultrun.Run(command.Context(), options)
@@ -121,9 +128,13 @@ func newFaultsRecordCommand() *cobra.Command {
 	var load float64
 	var hasQuota, hasSnapshots bool
 	var duration time.Duration
+	var turnover workload.Turnover
 	command := newFaultsWorkerCommand("record", "Run the workload on this machine's mounts, and record it", func(ctx context.Context, options workload.Options) error {
 		options.Load, options.ClientCount = load, options.ClientCount*int(max(workerCount, 1))
 		options.BurstRate, options.HasQuota, options.HasSnapshots = int(burstRate), hasQuota, hasSnapshots
+		if options.Turnover = turnover; turnover.Rate < 0 || turnover.Rate > 0 && turnover.SlotCount < 1 {
+			return core.Errorf(core.KindInvalid, "--turnover-rate is %d and --turnover-slots is %d, expected both to be positive", turnover.Rate, turnover.SlotCount)
+		}
 		if duration > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithDeadline(ctx, options.StartTime.Add(duration))
@@ -142,6 +153,9 @@ Give every worker the same number of mount points. First apply this policy:
 	command.Flags().BoolVar(&hasQuota, "quota", false, "also save into each worker's directory \"limited\", once it has a quota of "+config.Size(workload.ByteLimit).String())
 	command.Flags().BoolVar(&hasSnapshots, "snapshots", false, snapshotsFlagUsage)
 	command.Flags().Uint16Var(&burstRate, "burst-rate", 0, "also save this many new `FRAMES` of 8 KiB a minute on each mount")
+	command.Flags().IntVar(&turnover.Rate, "turnover-rate", 0, "also replace this many `FRAMES` a minute on each mount, as a soak does")
+	command.Flags().IntVar(&turnover.SlotCount, "turnover-slots", 1000, "`NUMBER` of those frames that each mount has at a time")
+	command.Flags().Float64Var(&turnover.StripedShare, "striped-share", 0.01, "`FRACTION` of those frames that has 256 KiB instead of 2 KiB")
 	command.Flags().Var((*config.Duration)(&duration), "duration", "stop this long after the start (default: at SIGTERM or SIGINT)")
 	return command
 }

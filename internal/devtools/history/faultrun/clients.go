@@ -94,7 +94,8 @@ func (r *run) startClient(ctx context.Context, index int, mount devcluster.Proce
 	command := exec.CommandContext(ctx, r.options.Cluster.Binary, "bench", "faults", "record", options.Directory, "--site", options.Site,
 		"--worker", strconv.Itoa(index), "--workers", strconv.Itoa(len(r.options.Cluster.Topology.Sites)*r.cluster.MountCount()),
 		"--start", strconv.FormatInt(r.startTime.Unix(), 10), "--load", fmt.Sprint(r.options.Load), "--output", options.OutputDirectory,
-		"--quota="+strconv.FormatBool(r.options.HasQuota), "--snapshots="+strconv.FormatBool(r.options.HasSnapshots))
+		"--quota="+strconv.FormatBool(r.options.HasQuota), "--snapshots="+strconv.FormatBool(r.options.HasSnapshots),
+		"--turnover-rate", strconv.Itoa(r.turnover.Rate), "--turnover-slots", strconv.Itoa(r.turnover.SlotCount), "--striped-share", fmt.Sprint(r.turnover.StripedShare))
 	command.Stderr, command.WaitDelay = os.Stderr, 2*history.OperationTimeout
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	if err := command.Start(); err != nil {

@@ -30,9 +30,9 @@ func (r *run) runCommand(ctx context.Context, arguments ...string) ([]byte, erro
 	return output, err
 }
 
-// retryStep calls attempt until it succeeds, for up to recoveryTimeout.
-func retryStep(ctx context.Context, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+// retryStep calls attempt until it succeeds, for up to checkTimeout.
+func (r *run) retryStep(ctx context.Context, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, r.checkTimeout)
 	defer cancel()
 	var lastErr error
 	for {
@@ -51,7 +51,7 @@ func retryStep(ctx context.Context, attempt func(context.Context) error) error {
 }
 
 func (r *run) retryCommand(ctx context.Context, arguments ...string) error {
-	return retryStep(ctx, func(ctx context.Context) error {
+	return r.retryStep(ctx, func(ctx context.Context) error {
 		_, err := r.runCommand(ctx, arguments...)
 		return err
 	})
@@ -60,7 +60,7 @@ func (r *run) retryCommand(ctx context.Context, arguments ...string) error {
 // checkCopies runs fsck until it passes. It fails at once for a problem that findUnexpectedDamage returns.
 func (r *run) checkCopies(ctx context.Context, expectsRepairs bool) error {
 	var damage error
-	err := retryStep(ctx, func(ctx context.Context) error {
+	err := r.retryStep(ctx, func(ctx context.Context) error {
 		output, err := r.runCommand(ctx, "fsck", "--json")
 		if damage = findUnexpectedDamage(output, expectsRepairs); damage != nil {
 			return nil

@@ -23,7 +23,7 @@ const (
 
 // saveOffline cuts the site off, keeps it in offline mode for the fault's duration, and reconnects it.
 func saveOffline(ctx context.Context, i *injection) error {
-	err := errors.Join(i.cluster.Partition(ctx, i.site, devcluster.Others), retryStep(ctx, func(ctx context.Context) error {
+	err := errors.Join(i.cluster.Partition(ctx, i.site, devcluster.Others), i.retryStep(ctx, func(ctx context.Context) error {
 		i.record.OfflineRequestTime = time.Now()
 		_, err := i.runCommand(ctx, "site", "offline", i.site)
 		return err

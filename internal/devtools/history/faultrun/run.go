@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/internal/devtools/history"
 	"github.com/tallowmere/shotfs/internal/devtools/history/workload"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
 const (
@@ -61,10 +62,14 @@ func (o Options) Validate() error {
 }
 
 type run struct {
-	options   Options
-	cluster   *devcluster.Cluster
-	startTime time.Time
-	clients   clientList
+	options      Options
+	turnover     workload.Turnover
+	checkTimeout time.Duration // Bounds a command with its repetitions.
+	cluster      *devcluster.Cluster
+	endpoint     *transport.Endpoint
+	histories    []history.History // Once the run has ended.
+	startTime    time.Time
+	clients      clientList
 	// During a round, only its site fault uses these two.
 	sites       []string // Those that are not retired.
 	needsRepair bool
@@ -76,14 +81,26 @@ type run struct {
 // Run creates a cluster, runs the schedule and stops the cluster. If the cluster does
 // not recover from a fault, Run returns an error, with a report of what came before.
 func Run(ctx context.Context, options Options) (*history.Report, error) {
-	options.Cluster.Topology.IntraSite, options.Cluster.CacheSize = true, cacheSize
-	cluster, err := devcluster.Up(ctx, options.Cluster)
+	options.Cluster.Topology.IntraSite = true
+	r := &run{options: options, checkTimeout: recoveryTimeout}
+	return r.runAndCheck(ctx, r.injectFaults)
+}
+
+// runAndCheck is Run for any function that starts the clients and injects faults.
+func (r *run) runAndCheck(ctx context.Context, injectFaults func(context.Context) error) (*history.Report, error) {
+	r.options.Cluster.CacheSize = cacheSize
+	cluster, err := devcluster.Up(ctx, r.options.Cluster)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{options: options, cluster: cluster, startTime: time.Now(), sites: slices.Clone(options.Cluster.Topology.Sites)}
+	r.cluster, r.startTime, r.sites = cluster, time.Now(), slices.Clone(r.options.Cluster.Topology.Sites)
+	r.endpoint, err = cluster.OpenAdminEndpoint()
+	if err != nil {
+		return nil, errors.Join(err, cluster.Down(ctx))
+	}
+	defer r.endpoint.Close()
 	// An interrupted fault may have left a mount paused, on which its client would wait.
-	err = errors.Join(r.injectFaults(ctx), cluster.Resume(context.WithoutCancel(ctx), devcluster.AllProcesses), r.clients.stopClients(r.sites...))
+	err = errors.Join(injectFaults(ctx), cluster.Resume(context.WithoutCancel(ctx), devcluster.AllProcesses), r.clients.stopClients(r.sites...))
 	var peerBytes int64
 	if err == nil {
 		peerBytes, err = r.sumPeerBytes(ctx)
@@ -98,7 +115,7 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 		return nil, errors.Join(err, readErr)
 	}
 	report := history.Check(histories, r.faults, 0)
-	report.PeerBytes = peerBytes
+	report.PeerBytes, r.histories = peerBytes, histories
 	return report, err
 }
 
@@ -123,12 +140,16 @@ func (r *run) listProcesses(keep func(devcluster.Process) bool) []devcluster.Pro
 	return slices.DeleteFunc(r.cluster.ListProcesses(), func(process devcluster.Process) bool { return !keep(process) })
 }
 
-func (r *run) injectFaults(ctx context.Context) error {
+func (r *run) applyPolicy(ctx context.Context, policy string) error {
 	policyPath := filepath.Join(r.cluster.Directory(), "policy.yaml")
-	if err := os.WriteFile(policyPath, []byte(workload.Policy), 0o644); err != nil {
+	if err := os.WriteFile(policyPath, []byte(policy), 0o644); err != nil {
 		return err
 	}
-	if err := r.retryCommand(ctx, "policy", "apply", policyPath); err != nil {
+	return r.retryCommand(ctx, "policy", "apply", policyPath)
+}
+
+func (r *run) injectFaults(ctx context.Context) error {
+	if err := r.applyPolicy(ctx, workload.Policy); err != nil {
 		return err
 	}
 	err, schedule := r.startClients(ctx), newSchedule(r.options)

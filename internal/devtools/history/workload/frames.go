@@ -241,7 +241,10 @@ func (c *client) saveAndUnlink(ctx context.Context) {
 	if core.Sleep(ctx, temporaryPeriod) != nil || !isSaved {
 		return
 	}
-	unlink := newTemporaryOperation(history.KindUnlink, c.index, period)
+	c.recordUnlink(newTemporaryOperation(history.KindUnlink, c.index, period))
+}
+
+func (c *client) recordUnlink(unlink history.Operation) {
 	unlink.Version = c.newVersion()
 	c.recordOperation(unlink, func(c call) error {
 		if err := unix.Unlink(c.getPath()); err != nil {

@@ -94,7 +94,11 @@ func (r *recorder) recordCommit(operation history.Operation, flags int, write, c
 }
 
 func (c call) saveContent(path string, flags int, saved content) error {
-	return c.editFile(path, flags|os.O_WRONLY, func(file *os.File) error { return chooseWriteMethod()(c, file, saved.encode()) })
+	return c.saveContentBy(chooseWriteMethod(), path, flags, saved)
+}
+
+func (c call) saveContentBy(write func(call, *os.File, []byte) error, path string, flags int, saved content) error {
+	return c.editFile(path, flags|os.O_WRONLY, func(file *os.File) error { return write(c, file, saved.encode()) })
 }
 
 func (r *recorder) newVersion() history.Version {

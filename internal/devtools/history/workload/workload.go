@@ -51,6 +51,7 @@ type Options struct {
 	BurstRate          int       // Further new frames a minute.
 	HasQuota           bool      // Also saves into the limited directories.
 	HasSnapshots       bool      // Also creates, reads and deletes snapshots.
+	Turnover           Turnover
 	OutputDirectory    string
 }
 
@@ -118,7 +119,6 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{2 * time.Second, c.syncFrame},
 		{time.Second, c.saveSharedFrame},
 		{time.Second, c.copyFrame},
-		{2 * time.Second, func() { c.saveNewFrame(oneChunkSize) }},
 		{3 * time.Second, c.killFrameWriter},
 		{3 * time.Second, func() { c.retryFailedSaves(c.index%2 == 0) }},
 		{500 * time.Millisecond, c.publishManifest},
@@ -138,6 +138,9 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{0, func() { c.saveTree(ctx) }},
 		{0, func() { c.joinRace(ctx) }},
 		{0, func() { c.stageToken(ctx) }},
+	}
+	if c.options.Turnover.Rate == 0 { // These frames are never deleted.
+		activities = append(activities, activity{2 * time.Second, func() { c.saveNewFrame(oneChunkSize) }})
 	}
 	if c.options.HasQuota {
 		activities = append(activities, activity{30 * time.Millisecond, c.saveLimitedFile})
@@ -176,6 +179,9 @@ func Record(ctx context.Context, options Options) error {
 	if options.BurstRate > 0 {
 		running.Go(func() { c.runBurst(ctx) })
 	}
+	if options.Turnover.Rate > 0 {
+		running.Go(func() { c.runTurnover(ctx) })
+	}
 	<-ctx.Done()
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), history.OperationTimeout)
 	go func() {
@@ -188,7 +194,8 @@ func Record(ctx context.Context, options Options) error {
 }
 
 func createDirectories(options Options) error {
-	for _, name := range []string{framesDirectory, manifestsDirectory, logsDirectory, sharedDirectory, limitedDirectory, filepath.Join(racesDirectory, targetsDirectory)} {
+	for _, name := range append(options.Turnover.listDirectories(),
+		framesDirectory, manifestsDirectory, logsDirectory, sharedDirectory, limitedDirectory, filepath.Join(racesDirectory, targetsDirectory)) {
 		if err := os.MkdirAll(filepath.Join(options.getRunDirectory(), formatPath(options.Index, name, "")), 0o755); err != nil {
 			return err
 		}
