@@ -21,6 +21,7 @@ const backingSuffix = ".backing"
 type Disk struct {
 	directory  string
 	fileSystem fileSystem
+	volatile   *volatileFileSystem // Only after AttachVolatile.
 }
 
 type fileSystem struct {
@@ -30,11 +31,12 @@ type fileSystem struct {
 }
 
 // Attach puts a Disk under directory, which must not be in use.
-func Attach(directory string) (*Disk, error) {
-	if err := os.Rename(directory, directory+backingSuffix); err != nil {
+func Attach(directory string) (*Disk, error) { return attachDisk(&Disk{directory: directory}) }
+
+func attachDisk(disk *Disk) (*Disk, error) {
+	if err := os.Rename(disk.directory, disk.directory+backingSuffix); err != nil {
 		return nil, err
 	}
-	disk := &Disk{directory: directory}
 	if err := disk.mountFileSystem(); err != nil {
 		return nil, errors.Join(err, disk.Detach())
 	}
@@ -49,6 +51,9 @@ func (d *Disk) mountFileSystem() error {
 	// The name lets package mountpoint detach it.
 	options := fs.Options{MountOptions: fuse.MountOptions{Name: "shotfs", DirectMount: true, DisableXAttrs: true}}
 	d.fileSystem.RawFileSystem = fs.NewNodeFS(root, &options)
+	if d.volatile != nil {
+		d.volatile.RawFileSystem, d.fileSystem.RawFileSystem = d.fileSystem.RawFileSystem, d.volatile
+	}
 	server, err := fuse.NewServer(&d.fileSystem, d.directory, &options.MountOptions)
 	if err != nil {
 		return err
@@ -59,7 +64,11 @@ func (d *Disk) mountFileSystem() error {
 
 // Detach restores the plain directory, which must not be in use.
 func (d *Disk) Detach() error {
-	return errors.Join(mountpoint.Detach(d.directory), syscall.Rename(d.directory+backingSuffix, d.directory))
+	err := errors.Join(mountpoint.Detach(d.directory), syscall.Rename(d.directory+backingSuffix, d.directory))
+	if err == nil && d.volatile != nil {
+		return d.volatile.undoWrites(d.directory)
+	}
+	return err
 }
 
 // SetFull sets whether statfs shows no free space and writes fail with ENOSPC.

@@ -1,6 +1,7 @@
 package faultydisk
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,4 +31,21 @@ func TestWritesFailOnlyWhileTheDiskIsFull(t *testing.T) {
 	disk.SetFull(false)
 	output, err = writeFile()
 	require.NoError(t, err, output)
+}
+
+func TestVolatileDiskLosesOnlyUnsyncedWrites(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "old"), []byte("earlier"), 0o644))
+	disk, err := AttachVolatile(directory)
+	require.NoError(t, err)
+	command := exec.CommandContext(t.Context(), "sh", "-ec", `cd "$0"
+		printf synced >log; sync log; printf ' lost' >>log; printf XX | dd of=log conv=notrunc; mv log renamed
+		printf YY | dd of=old conv=notrunc; printf lost >new`, directory)
+	output, err := command.CombinedOutput()
+	require.NoError(t, errors.Join(err, disk.Detach()), string(output))
+	for name, expected := range map[string]string{"renamed": "synced", "old": "earlier", "new": ""} {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content), name)
+	}
 }

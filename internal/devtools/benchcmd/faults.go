@@ -46,30 +46,38 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 	flags.Uint64Var(&options.Seed, "seed", 1, "`NUMBER` that determines the schedule")
 	flags.BoolVar(&options.HasQuota, "quota", false, "also save into directories that are at their quotas")
 	flags.BoolVar(&options.HasSnapshots, "snapshots", false, snapshotsFlagUsage)
+	flags.BoolVar(&options.HasSlowVolumes, "slow-volumes", false, "let one volume of each site run for only a twentieth of the time")
+	flags.StringVar(&options.OldBinary, "upgrade-from", "", "create the cluster with this earlier release's `FILE`, and begin while the volumes migrate its frames")
+	oldFrameCount := flags.Uint16("old-frames", 100, "with --upgrade-from, the `NUMBER` of frames of 4 MiB that it saves through each mount")
 	runInDirectory := addFaultRunFlags(command, &options, "three sites", 2, 1)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runInDirectory(func() error { return options.Validate() }, func() error { return runFaults(command, options) })
+		if options.OldBinary != "" {
+			options.OldFrameCount = int(*oldFrameCount)
+		}
+		return runInDirectory(&options, func() error { return runFaults(command, options) })
 	}
 	return command
 }
 
+type validator interface{ Validate() error }
+
 // addFaultRunFlags adds the flags of the cluster and its clients. The returned function completes
-// options from them, and calls validate and then run. It removes a temporary directory unless run fails.
-func addFaultRunFlags(command *cobra.Command, options *faultrun.Options, defaultTopology string, defaultMountCount uint16, defaultLoad float64) func(validate, run func() error) error {
+// options from them, validates completed, and calls run. It removes a temporary directory unless run fails.
+func addFaultRunFlags(command *cobra.Command, options *faultrun.Options, defaultTopology string, defaultMountCount uint16, defaultLoad float64) func(validator, func() error) error {
 	flags := command.Flags()
 	topologyPath := flags.String("topology", "", "topology `FILE` (default: "+defaultTopology+")")
 	mountCount := flags.Uint16("mounts", defaultMountCount, "`NUMBER` of mounts per site; with 4 or more they also read from each other")
 	flags.Float64Var(&options.Load, "load", defaultLoad, loadFlagUsage)
 	flags.StringVar(&options.Cluster.Directory, "output", "", "keep the cluster, its logs and the histories in `DIR` (default: keep them only after a failure)")
 	console.AddJSONFlag(command)
-	return func(validate, run func() error) (err error) {
+	return func(completed validator, run func() error) (err error) {
 		options.Cluster.MountCount = int(*mountCount)
 		options.Cluster.Binary, err = os.Executable()
 		if err == nil && *topologyPath != "" {
 			options.Cluster.Topology, err = devcluster.LoadTopology(*topologyPath)
 		}
 		if err == nil {
-			err = validate()
+			err = completed.Validate()
 		}
 		if err != nil {
 			return err
@@ -124,7 +132,7 @@ func newFaultsWorkerCommand(name, description string, run func(context.Context, 
 }
 
 func newFaultsRecordCommand() *cobra.Command {
-	var workerCount, burstRate uint16
+	var workerCount, burstRate, oldFrameCount uint16
 	var load float64
 	var hasQuota, hasSnapshots bool
 	var duration time.Duration
@@ -132,6 +140,7 @@ func newFaultsRecordCommand() *cobra.Command {
 	command := newFaultsWorkerCommand("record", "Run the workload on this machine's mounts, and record it", func(ctx context.Context, options workload.Options) error {
 		options.Load, options.ClientCount = load, options.ClientCount*int(max(workerCount, 1))
 		options.BurstRate, options.HasQuota, options.HasSnapshots = int(burstRate), hasQuota, hasSnapshots
+		options.OldFrameCount = int(oldFrameCount)
 		if options.Turnover = turnover; turnover.Rate < 0 || turnover.Rate > 0 && turnover.SlotCount < 1 {
 			return core.Errorf(core.KindInvalid, "--turnover-rate is %d and --turnover-slots is %d, expected both to be positive", turnover.Rate, turnover.SlotCount)
 		}
@@ -153,6 +162,7 @@ Give every worker the same number of mount points. First apply this policy:
 	command.Flags().BoolVar(&hasQuota, "quota", false, "also save into each worker's directory \"limited\", once it has a quota of "+config.Size(workload.ByteLimit).String())
 	command.Flags().BoolVar(&hasSnapshots, "snapshots", false, snapshotsFlagUsage)
 	command.Flags().Uint16Var(&burstRate, "burst-rate", 0, "also save this many new `FRAMES` of 8 KiB a minute on each mount")
+	command.Flags().Uint16Var(&oldFrameCount, "old-frames", 0, "also read this `NUMBER` of frames that each worker saved before an upgrade")
 	command.Flags().IntVar(&turnover.Rate, "turnover-rate", 0, "also replace this many `FRAMES` a minute on each mount, as a soak does")
 	command.Flags().IntVar(&turnover.SlotCount, "turnover-slots", 1000, "`NUMBER` of those frames that each mount has at a time")
 	command.Flags().Float64Var(&turnover.StripedShare, "striped-share", 0.01, "`FRACTION` of those frames that has 256 KiB instead of 2 KiB")

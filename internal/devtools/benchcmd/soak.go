@@ -32,9 +32,9 @@ The volumes' capacity follows from the flags, and is printed first.`,
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the measurement")
 	flags.IntVar(&options.Rate, "rate", 40000, "`FRAMES` a minute, of all mounts together")
 	flags.Float64Var(&options.StripedShare, "striped-share", 0.01, "`FRACTION` of the frames that has 256 KiB instead of 2 KiB")
-	runInDirectory := addFaultRunFlags(command, &options.Options, "three sites with ten volumes each", 4, 0.2)
+	runInDirectory := addFaultRunFlags(command, &options.Options, "three sites with ten volumes each", 4, 0.1)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runInDirectory(func() error { return options.Validate() }, func() error {
+		return runInDirectory(&options, func() error {
 			fmt.Fprintf(command.ErrOrStderr(), "Each site has a capacity of %v.\n%s\n", options.GetSiteCapacity(), faultrun.SampleHeader)
 			options.ReportSample = func(sample faultrun.Sample) { fmt.Fprintln(command.ErrOrStderr(), sample) }
 			options.ReportProgress = func(_, _ int64, detail string) { fmt.Fprintln(command.ErrOrStderr(), "Ended:", detail) }

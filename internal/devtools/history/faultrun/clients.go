@@ -86,15 +86,20 @@ func (r *run) startClients(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) startClient(ctx context.Context, index int, mount devcluster.Process) error {
-	options := workload.Options{
+func (r *run) newClientOptions(index int, mount devcluster.Process) workload.Options {
+	return workload.Options{
 		Site: mount.Site, Directory: mount.MountPoint, Index: index, StartTime: r.startTime, OutputDirectory: r.getHistoryDirectory(),
+		OldFrameCount: r.options.OldFrameCount,
 	}
+}
+
+func (r *run) startClient(ctx context.Context, index int, mount devcluster.Process) error {
+	options := r.newClientOptions(index, mount)
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	command := exec.CommandContext(ctx, r.options.Cluster.Binary, "bench", "faults", "record", options.Directory, "--site", options.Site,
 		"--worker", strconv.Itoa(index), "--workers", strconv.Itoa(len(r.options.Cluster.Topology.Sites)*r.cluster.MountCount()),
 		"--start", strconv.FormatInt(r.startTime.Unix(), 10), "--load", fmt.Sprint(r.options.Load), "--output", options.OutputDirectory,
-		"--quota="+strconv.FormatBool(r.options.HasQuota), "--snapshots="+strconv.FormatBool(r.options.HasSnapshots),
+		"--quota="+strconv.FormatBool(r.options.HasQuota), "--snapshots="+strconv.FormatBool(r.options.HasSnapshots), "--old-frames", strconv.Itoa(options.OldFrameCount),
 		"--turnover-rate", strconv.Itoa(r.turnover.Rate), "--turnover-slots", strconv.Itoa(r.turnover.SlotCount), "--striped-share", fmt.Sprint(r.turnover.StripedShare))
 	command.Stderr, command.WaitDelay = os.Stderr, 2*history.OperationTimeout
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }

@@ -41,6 +41,12 @@ type Options struct {
 	Load         float64  // See workload.Options.
 	HasQuota     bool     // Gives each client's limited directory its quota.
 	HasSnapshots bool     // See workload.Options.
+	// HasSlowVolumes keeps one volume of each site slow.
+	HasSlowVolumes bool
+	// OldBinary, if set, is an earlier release that creates the cluster and saves OldFrameCount frames
+	// through each mount. The faults then begin while the volumes migrate those.
+	OldBinary     string
+	OldFrameCount int
 	// ReportProgress is called concurrently with the number of faults that have ended.
 	ReportProgress func(completed, total int64, detail string)
 }
@@ -88,12 +94,17 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 
 // runAndCheck is Run for any function that starts the clients and injects faults.
 func (r *run) runAndCheck(ctx context.Context, injectFaults func(context.Context) error) (*history.Report, error) {
-	r.options.Cluster.CacheSize = cacheSize
+	r.options.Cluster.CacheSize, r.startTime, r.sites = cacheSize, time.Now(), slices.Clone(r.options.Cluster.Topology.Sites)
+	if r.options.OldBinary != "" {
+		if err := r.saveOldFrames(ctx); err != nil {
+			return nil, err
+		}
+	}
 	cluster, err := devcluster.Up(ctx, r.options.Cluster)
 	if err != nil {
 		return nil, err
 	}
-	r.cluster, r.startTime, r.sites = cluster, time.Now(), slices.Clone(r.options.Cluster.Topology.Sites)
+	r.cluster = cluster
 	r.endpoint, err = cluster.OpenAdminEndpoint()
 	if err != nil {
 		return nil, errors.Join(err, cluster.Down(ctx))
@@ -149,7 +160,7 @@ func (r *run) applyPolicy(ctx context.Context, policy string) error {
 }
 
 func (r *run) injectFaults(ctx context.Context) error {
-	if err := r.applyPolicy(ctx, workload.Policy); err != nil {
+	if err := errors.Join(r.waitForClusterVersion(ctx), r.applyPolicy(ctx, workload.Policy)); err != nil {
 		return err
 	}
 	err, schedule := r.startClients(ctx), newSchedule(r.options)
@@ -187,7 +198,7 @@ func (r *run) runRound(ctx context.Context, sequences round) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := r.cluster.WaitUntilReady(ctx); err != nil || !r.needsRepair {
+	if err := errors.Join(r.cluster.WaitUntilReady(ctx), r.slowVolumes(ctx, r.sites...)); err != nil || !r.needsRepair {
 		return err
 	}
 	r.needsRepair = false
@@ -196,7 +207,10 @@ func (r *run) runRound(ctx context.Context, sequences round) error {
 
 func (r *run) injectFault(ctx context.Context, fault plannedFault) error {
 	i := &injection{run: r, plannedFault: fault, record: history.Fault{Kind: fault.kind.name, Start: time.Now()}}
-	err := fault.kind.inject(ctx, i)
+	err := r.slowVolumes(ctx, fault.site)
+	if err == nil {
+		err = fault.kind.inject(ctx, i)
+	}
 	i.record.End = time.Now()
 	if err != nil {
 		i.record.End = i.record.End.Add(recoveryTimeout) // It outlasts the clients.

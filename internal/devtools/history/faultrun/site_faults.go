@@ -15,7 +15,8 @@ const (
 	destroySiteName  = "destroy-site"
 	newSiteRoundTrip = 120 * time.Millisecond
 	// reconnectTimeout after a location returns, operations that need it must succeed again.
-	reconnectTimeout = 2 * time.Second
+	reconnectTimeout   = 2 * time.Second
+	minPoweredDuration = 5 * time.Second
 	// ownSiteOutageDuration leaves the site's mounts without servers until their calls have
 	// timed out, and for long enough afterwards to show a call that waits again.
 	ownSiteOutageDuration = history.SaveTimeout + 2*history.CallTimeout
@@ -29,6 +30,7 @@ func listSiteFaults() []faultKind {
 		defineFault("pause-own-site", selectServers, pauseTarget, waitPastTimeouts, resumeTarget, waitForSite, waitForLinks),
 		defineFault("kill-quorum", selectMetaNodes, excludeOneProcess, killTarget, waitForDuration, startTarget, waitForSite, waitForLinks),
 		defineFault("kill-site", selectSite, killTarget, waitForDuration, startSite, waitForSite, waitForLinks),
+		defineFault("power-loss-site", selectSite, killTarget, losePower, waitForDuration, startSite, waitForSite, waitForLinks),
 		defineFault("pause-site", selectSite, pauseTarget, waitForDuration, resumeTarget, waitForSite, waitForLinks),
 		defineFault("cut-site", selectSite, partition{}.cutTarget, waitForLinks),
 		defineFault("cut-site-one-way", selectSite, partition{isOneWay: true}.cutTarget, waitForLinks),
@@ -56,6 +58,20 @@ func listSiteFaults() []faultKind {
 func defineRollback(name string, selectTarget, start step) faultKind {
 	return defineFault(name, selectTarget, requireRepair, markStateLost, pauseTarget, backUpDisk, resumeTarget, waitForDuration,
 		killTarget, restoreDisk, deleteBackup, start, waitForSite, waitForLinks)
+}
+
+// losePower starts the stopped target on volatile disks, and lets it serve for at least minPoweredDuration.
+// It then kills the target, and drops the writes that were not synced.
+func losePower(ctx context.Context, i *injection) (err error) {
+	for _, process := range i.processes {
+		disk, attachErr := faultydisk.AttachVolatile(process.DataDirectory)
+		if attachErr != nil {
+			return attachErr
+		}
+		defer func() { err = errors.Join(err, disk.Detach()) }()
+	}
+	err = errors.Join(startSite(ctx, i), waitForSite(ctx, i), core.Sleep(ctx, minPoweredDuration), waitForDuration(ctx, i))
+	return errors.Join(err, killTarget(context.WithoutCancel(ctx), i))
 }
 
 func waitPastTimeouts(ctx context.Context, _ *injection) error {

@@ -37,7 +37,7 @@ const (
 	releaseDelay, exclusionDelay = 10 * time.Second, 45 * time.Second
 	// mixedLoadRate is the bytes a second that a client of the mixed workload stores at one site, at a load of 1.
 	mixedLoadRate     = 2 << 20
-	minVolumeCapacity = 64 << 20
+	minVolumeCapacity = 128 << 20
 
 	staticDirectory  = "static"
 	staticFileSize   = 4 << 20
@@ -69,11 +69,12 @@ func (o SoakOptions) Validate() error {
 
 func (o SoakOptions) countClients() int { return len(o.Cluster.Topology.Sites) * o.Cluster.MountCount }
 
-// GetSiteCapacity returns a capacity whose free part holds what a site can gain during the cut, if it stores every frame.
+// GetSiteCapacity returns a capacity whose free part holds what a site can gain during the cut, if it stores every frame of the connected sites.
 func (o SoakOptions) GetSiteCapacity() config.Size {
 	const wholeCopyFactor, stripeFactor = 2.2, 1.7
 	frameBytes := (1-o.StripedShare)*wholeCopyFactor*workload.SmallFrameSize + o.StripedShare*stripeFactor*workload.StripedFrameSize
-	growth := float64(o.Rate)*frameBytes*(o.Duration/retentionDivisor+exclusionDelay).Minutes() +
+	connectedShare := 1 - 1/float64(len(o.Cluster.Topology.Sites))
+	growth := connectedShare*float64(o.Rate)*frameBytes*(o.Duration/retentionDivisor+exclusionDelay).Minutes() +
 		float64(o.countClients())*o.Load*mixedLoadRate*(exclusionDelay+releaseDelay).Seconds()
 	return config.Size(growth / (1 - filledFraction))
 }
@@ -103,7 +104,7 @@ type soak struct {
 	start, end time.Time // Of the measurement, which follows the filling of the disks.
 }
 
-// RunSoak is like Run. The measurement lasts longer than options.Duration if the faults take more than two thirds of it.
+// RunSoak is like Run. The measurement lasts longer than options.Duration by the catch-up after the cut, and by what the earlier faults exceed a third.
 func RunSoak(ctx context.Context, options SoakOptions) (*SoakReport, error) {
 	rate := options.Rate / options.countClients()
 	options.Cluster.Configure = options.configureCluster
@@ -147,19 +148,22 @@ func (s *soak) runSchedule(ctx context.Context) error {
 	loss := defineFault("lose-volume", selectVolume, killTarget, wipeDisk, waitForDuration, startTarget, waitForSite, waitForHealth)
 	cut := defineFault("cut-site", selectSite, partition{}.cutTarget, waitForCatchUp, waitForLinks)
 	restart := defineFault("rolling-restart", restartEveryNode)
-	err := core.Sleep(ctx, step)
-	for _, fault := range []plannedFault{
-		{kind: loss, site: s.sites[0], duration: step}, {kind: restart}, {kind: cut, site: s.sites[len(s.sites)-1], duration: third},
+	for _, scheduled := range []struct {
+		offset time.Duration // The earliest start.
+		fault  plannedFault
+	}{
+		{step, plannedFault{kind: loss, site: s.sites[0], duration: step}},
+		{2 * step, plannedFault{kind: restart}},
+		{third, plannedFault{kind: cut, site: s.sites[len(s.sites)-1], duration: third}},
 	} {
-		if err == nil {
-			err = s.injectFault(ctx, fault)
+		if err := core.Sleep(ctx, time.Until(s.start.Add(scheduled.offset))); err != nil {
+			return err
+		}
+		if err := s.injectFault(ctx, scheduled.fault); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return err
-	}
-	// At least the last third has no fault.
-	return core.Sleep(ctx, max(time.Until(s.start.Add(s.Duration)), time.Since(s.start)/2))
+	return core.Sleep(ctx, third)
 }
 
 func waitForHealth(ctx context.Context, i *injection) error {

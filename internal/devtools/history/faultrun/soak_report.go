@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // restartPrefix starts the kinds of the faults that make up a rolling restart.
 const restartPrefix = "restart-"
 
-// Interval describes the frames whose operations started in one part of a soak.
+// Interval describes the frames whose operations started in one part of a soak, except at a site that was cut off.
 type Interval struct {
 	Name         string  `json:"name"`
 	StartSeconds float64 `json:"start_seconds"`
@@ -38,18 +39,18 @@ type SoakReport struct {
 
 func (s *soak) buildReport(checked *history.Report, offeredRate int) *SoakReport {
 	report := &SoakReport{Report: checked, OfferedRate: offeredRate, Samples: s.samples}
-	if s.start.IsZero() {
+	if s.end.Sub(s.start) < s.Duration { // It failed before its end.
 		return report
 	}
 	addInterval := func(name string, start, end time.Time) {
-		interval := summarizeInterval(s.histories, start, end)
+		interval := s.summarizeInterval(start, end)
 		interval.Name, interval.StartSeconds, interval.EndSeconds = name, start.Sub(s.start).Seconds(), end.Sub(s.start).Seconds()
 		report.Intervals = append(report.Intervals, interval)
 	}
-	third := s.end.Sub(s.start) / 3
-	for index, name := range []string{"first third", "second third", "last third"} {
-		addInterval(name, s.start.Add(time.Duration(index)*third), s.start.Add(time.Duration(index+1)*third))
-	}
+	third := s.Duration / cutDivisor
+	addInterval("first third", s.start, s.start.Add(third))
+	addInterval("second third", s.start.Add(third), s.end.Add(-third))
+	addInterval("last third", s.end.Add(-third), s.end)
 	addInterval("before any fault", s.start, s.start.Add(s.Duration/faultStepDivisor))
 	for _, fault := range s.faults {
 		if !strings.HasPrefix(fault.Kind, restartPrefix) {
@@ -59,11 +60,18 @@ func (s *soak) buildReport(checked *history.Report, offeredRate int) *SoakReport
 	return report
 }
 
-func summarizeInterval(histories []history.History, start, end time.Time) Interval {
+// overlapsOwnOutage reports whether the site of operation was cut off at any time during it.
+func (s *soak) overlapsOwnOutage(operation *history.Operation) bool {
+	return slices.ContainsFunc(s.faults, func(fault history.Fault) bool {
+		return slices.Contains(fault.Locations, operation.Site) && int64(operation.Start) <= fault.End.UnixNano() && fault.Start.UnixNano() <= int64(operation.End)
+	})
+}
+
+func (s *soak) summarizeInterval(start, end time.Time) Interval {
 	saves, closes, reads := bench.NewLatencySampler(history.SaveTimeout), bench.NewLatencySampler(history.SaveTimeout), bench.NewLatencySampler(history.SaveTimeout)
-	for _, recorded := range histories {
+	for _, recorded := range s.histories {
 		for _, operation := range recorded.Operations {
-			if int64(operation.Start) < start.UnixNano() || int64(operation.Start) >= end.UnixNano() || !workload.IsTurnoverPath(operation.Path) {
+			if int64(operation.Start) < start.UnixNano() || int64(operation.Start) >= end.UnixNano() || !workload.IsTurnoverPath(operation.Path) || s.overlapsOwnOutage(operation) {
 				continue
 			}
 			var err error

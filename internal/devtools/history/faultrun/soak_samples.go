@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -33,14 +35,14 @@ type Sample struct {
 }
 
 func (s Sample) String() string {
-	text := fmt.Sprintf("%.0f\t%.1f", s.Seconds, s.FullPercents)
-	for _, role := range append(sampledRoles[:len(sampledRoles):len(sampledRoles)], config.RoleBucket) {
-		text += "\t" + config.Size(s.DiskBytes[role]).String()
+	columns := []string{fmt.Sprintf("%.0f\t%.1f", s.Seconds, s.FullPercents)}
+	for _, role := range slices.Concat(sampledRoles, []config.Role{config.RoleBucket}) {
+		columns = append(columns, config.Size(s.DiskBytes[role]).String())
 	}
 	for _, role := range sampledRoles {
-		text += "\t" + config.Size(s.ResidentBytes[role]).String()
+		columns = append(columns, config.Size(s.ResidentBytes[role]).String())
 	}
-	return text + fmt.Sprintf("\t%.1f", s.Cores)
+	return fmt.Sprintf("%s\t%.1f", strings.Join(columns, "\t"), s.Cores)
 }
 
 // readSiteUsage sums over the volumes of siteName that answer, and fails if none does.

@@ -1,11 +1,13 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,8 +19,10 @@ import (
 const (
 	// TurnoverPrefix starts the names of the directories of a Turnover.
 	TurnoverPrefix = "turnover-"
-	// The sizes of its frames, without and with a stripe.
-	SmallFrameSize, StripedFrameSize = inlineSize, oneChunkSize
+	// SmallFrameSize is the size of most of its frames.
+	SmallFrameSize = inlineSize
+	// StripedFrameSize is the size of the others.
+	StripedFrameSize = oneChunkSize
 
 	// turnoverDirectoryCount spreads a mount's creates, which the kernel serializes in each directory.
 	turnoverDirectoryCount = 8
@@ -64,18 +68,13 @@ func (c *client) runTurnover(ctx context.Context) {
 	saves.SetLimit(maxBurstConcurrency)
 	reads.SetLimit(maxBurstConcurrency)
 	interval := time.Minute / time.Duration(turnover.Rate)
-	temporaryFiles := make([]chan history.Operation, turnover.SlotCount) // The saved ones that are not yet unlinked.
-	for slot := 0; slot < turnover.SlotCount; slot += temporarySlotDivisor {
-		temporaryFiles[slot] = make(chan history.Operation, 1)
-	}
+	slots := make([]turnoverSlot, turnover.SlotCount)
 	for sequence := max(0, int(time.Since(c.options.StartTime)/interval)); ctx.Err() == nil; sequence++ {
 		if core.Sleep(ctx, time.Until(c.options.StartTime.Add(time.Duration(sequence)*interval))) != nil {
 			break
 		}
 		saves.TryGo(func() error {
-			c.pathLocks.tryRun(fmt.Sprint(TurnoverPrefix, sequence%turnover.SlotCount), func() {
-				c.replaceFrame(sequence, temporaryFiles[sequence%turnover.SlotCount])
-			})
+			c.replaceFrame(sequence, &slots[sequence%turnover.SlotCount])
 			return nil
 		})
 		if sequence%savesPerRead == 0 {
@@ -88,9 +87,21 @@ func (c *client) runTurnover(ctx context.Context) {
 	_, _ = saves.Wait(), reads.Wait() // The operations record their errors.
 }
 
-// replaceFrame needs the lock of the slot of sequence. predecessor is nil for a slot that is overwritten.
-func (c *client) replaceFrame(sequence int, predecessor chan history.Operation) {
+// turnoverSlot has the paths of a slot whose frames get new names.
+type turnoverSlot struct {
+	mutex sync.Mutex
+	// failedPath is saved again before any new name, because a retry may create it.
+	savedPath, failedPath string
+}
+
+// replaceFrame does nothing while an earlier call for slot is in progress.
+func (c *client) replaceFrame(sequence int, slot *turnoverSlot) {
+	if !slot.mutex.TryLock() {
+		return
+	}
+	defer slot.mutex.Unlock()
 	save := c.options.Turnover.newOperation(history.KindSave, c.index, sequence)
+	save.Path = cmp.Or(slot.failedPath, save.Path)
 	save.Version, save.Size = c.newVersion(), SmallFrameSize
 	if rand.Float64() < c.options.Turnover.StripedShare {
 		save.Size = StripedFrameSize
@@ -98,14 +109,13 @@ func (c *client) replaceFrame(sequence int, predecessor chan history.Operation) 
 	outcome := c.recordOperation(save, func(c call) error {
 		return c.saveContentBy(writeDirectly, c.getPath(), os.O_TRUNC, content{Version: c.Version, Size: c.Size})
 	}).Outcome
-	if predecessor == nil || outcome != history.OutcomeOK {
+	if slot.failedPath = save.Path; outcome != history.OutcomeOK {
 		return
 	}
-	if len(predecessor) > 0 {
-		earlier := <-predecessor
-		c.recordUnlink(history.Operation{Kind: history.KindUnlink, Host: c.index, Path: earlier.Path, IsTemporary: true})
+	if save.IsTemporary && slot.savedPath != "" {
+		c.recordUnlink(history.Operation{Kind: history.KindUnlink, Host: c.index, Path: slot.savedPath, IsTemporary: true})
 	}
-	predecessor <- save
+	slot.savedPath, slot.failedPath = save.Path, ""
 }
 
 // readTurnoverFrame reads a current or recently unlinked frame of another client.

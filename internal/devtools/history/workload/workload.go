@@ -52,6 +52,7 @@ type Options struct {
 	HasQuota           bool      // Also saves into the limited directories.
 	HasSnapshots       bool      // Also creates, reads and deletes snapshots.
 	Turnover           Turnover
+	OldFrameCount      int // See SaveOldFrames.
 	OutputDirectory    string
 }
 
@@ -134,13 +135,15 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{500 * time.Millisecond, c.updateCounter},
 		{2 * time.Second, func() { c.prefetchTexture(ctx) }},
 		{time.Second, c.readTexture},
-		{time.Second, c.readRecentTree},
-		{0, func() { c.saveTree(ctx) }},
 		{0, func() { c.joinRace(ctx) }},
 		{0, func() { c.stageToken(ctx) }},
 	}
-	if c.options.Turnover.Rate == 0 { // These frames are never deleted.
-		activities = append(activities, activity{2 * time.Second, func() { c.saveNewFrame(oneChunkSize) }})
+	if c.options.Turnover.Rate == 0 { // These frames and trees are never deleted.
+		activities = append(activities, activity{2 * time.Second, func() { c.saveNewFrame(oneChunkSize) }},
+			activity{time.Second, c.readRecentTree}, activity{0, func() { c.saveTree(ctx) }})
+	}
+	if c.options.OldFrameCount > 0 {
+		activities = append(activities, activity{300 * time.Millisecond, c.readOldFrame})
 	}
 	if c.options.HasQuota {
 		activities = append(activities, activity{30 * time.Millisecond, c.saveLimitedFile})
