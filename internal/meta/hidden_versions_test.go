@@ -1,8 +1,11 @@
 package meta
 
 import (
+	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,13 +52,33 @@ func createHiddenFile(t *testing.T, excludedSite core.SiteID) (*namespace.View, 
 func TestHiddenFileHasAttributesButNoChunks(t *testing.T) {
 	const excludedSite = 2
 	view, inode := createHiddenFile(t, excludedSite)
+	gate := &versionGate{locateChunks: func(context.Context, []*pb.Chunk) ([]*pb.Chunk, error) { return nil, nil }}
 	checkQuery := func(omitsChunks, isAttributesOnly bool) error {
 		found, err := view.GetInode(core.InodeID(inode), !omitsChunks)
 		require.NoError(t, err)
 		query := &pb.Query{Query: &pb.Query_GetInode{GetInode: inode}, OmitChunks: omitsChunks, AttributesOnly: isAttributesOnly}
-		return new(versionGate).checkAnswer(view, excludedSite, query, &pb.Answer{Inode: found})
+		return gate.checkAnswer(view, excludedSite, query, &pb.Answer{Inode: found})
 	}
 	require.NoError(t, checkQuery(true, true))
 	coretest.RequireKind(t, core.KindUnreachable, checkQuery(true, false))
 	coretest.RequireKind(t, core.KindUnreachable, checkQuery(false, true))
+}
+
+func TestLocatedFileHasTheLocationsOfThePeer(t *testing.T) {
+	const excludedSite = 2
+	view, inode := createHiddenFile(t, excludedSite)
+	expected, requestCount := uint64(core.NewLocationSet(3, 4)), atomic.Int32{}
+	gate := &versionGate{locateChunks: func(_ context.Context, chunks []*pb.Chunk) ([]*pb.Chunk, error) {
+		if requestCount.Add(1) == 1 {
+			return nil, core.NewOutageError(time.Hour, "no other site is reachable")
+		}
+		return []*pb.Chunk{{Id: chunks[0].GetId(), Locations: expected, Generation: 2}}, nil
+	}}
+	found, err := view.GetInode(core.InodeID(inode), true)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		return gate.checkAnswer(view, excludedSite, &pb.Query{Query: &pb.Query_GetInode{GetInode: inode}}, &pb.Answer{Inode: found}) == nil
+	}, time.Minute, time.Millisecond)
+	require.Equal(t, expected, found.GetVersion().GetChunks()[0].GetLocations())
+	require.EqualValues(t, 2, requestCount.Load())
 }

@@ -149,6 +149,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 		IsStateConfirmed: func() bool { return s.stamps.GetStatus().GetDeletionRefusal() == "" && s.stamps.CheckServing() == nil },
 	})
 	s.stamps = s.newStampKeeper()
+	s.versions.locateChunks = s.replicator.LocateChunks
 	s.barriers = newBarrierLimiter(s.passBarrierBriefly)
 	s.placement = s.newPlacement()
 	s.backlog = s.placement.NewBacklogDrainer()

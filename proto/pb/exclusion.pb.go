@@ -25,8 +25,10 @@ const (
 
 // ExcludedSites replaces the set of sites that the record's site excludes.
 type ExcludedSites struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sites         uint64                 `protobuf:"varint,1,opt,name=sites,proto3" json:"sites,omitempty"` // core.LocationSet
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sites uint64                 `protobuf:"varint,1,opt,name=sites,proto3" json:"sites,omitempty"` // core.LocationSet
+	// A core.LocationSet. No exclusion of these sites whose beginning the record depends on permits any further deletion.
+	RevokedSites  uint64 `protobuf:"varint,2,opt,name=revoked_sites,json=revokedSites,proto3" json:"revoked_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (*ExcludedSites) Descriptor() ([]byte, []int) {
 func (x *ExcludedSites) GetSites() uint64 {
 	if x != nil {
 		return x.Sites
+	}
+	return 0
+}
+
+func (x *ExcludedSites) GetRevokedSites() uint64 {
+	if x != nil {
+		return x.RevokedSites
 	}
 	return 0
 }
@@ -281,13 +290,59 @@ func (x *PartialStability) GetVector() []uint64 {
 	return nil
 }
 
+// ChunkList is the question and the answer of namespace.View.LocateChunks. A chunk has only its ID, locations and generations.
+type ChunkList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunks        []*Chunk               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkList) Reset() {
+	*x = ChunkList{}
+	mi := &file_exclusion_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkList) ProtoMessage() {}
+
+func (x *ChunkList) ProtoReflect() protoreflect.Message {
+	mi := &file_exclusion_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkList.ProtoReflect.Descriptor instead.
+func (*ChunkList) Descriptor() ([]byte, []int) {
+	return file_exclusion_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChunkList) GetChunks() []*Chunk {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
 var File_exclusion_proto protoreflect.FileDescriptor
 
 const file_exclusion_proto_rawDesc = "" +
 	"\n" +
-	"\x0fexclusion.proto\x12\tshotfs.v1\"%\n" +
+	"\x0fexclusion.proto\x12\tshotfs.v1\x1a\fcommon.proto\"J\n" +
 	"\rExcludedSites\x12\x14\n" +
-	"\x05sites\x18\x01 \x01(\x04R\x05sites\";\n" +
+	"\x05sites\x18\x01 \x01(\x04R\x05sites\x12#\n" +
+	"\rrevoked_sites\x18\x02 \x01(\x04R\frevokedSites\";\n" +
 	"\tExclusion\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"k\n" +
@@ -299,7 +354,9 @@ const file_exclusion_proto_rawDesc = "" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\"M\n" +
 	"\x10PartialStability\x12!\n" +
 	"\fabsent_sites\x18\x01 \x01(\x04R\vabsentSites\x12\x16\n" +
-	"\x06vector\x18\x02 \x03(\x04R\x06vectorB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x06vector\x18\x02 \x03(\x04R\x06vector\"5\n" +
+	"\tChunkList\x12(\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunksB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_exclusion_proto_rawDescOnce sync.Once
@@ -313,22 +370,25 @@ func file_exclusion_proto_rawDescGZIP() []byte {
 	return file_exclusion_proto_rawDescData
 }
 
-var file_exclusion_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_exclusion_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_exclusion_proto_goTypes = []any{
 	(*ExcludedSites)(nil),    // 0: shotfs.v1.ExcludedSites
 	(*Exclusion)(nil),        // 1: shotfs.v1.Exclusion
 	(*ExcludedVersions)(nil), // 2: shotfs.v1.ExcludedVersions
 	(*ExcludedRange)(nil),    // 3: shotfs.v1.ExcludedRange
 	(*PartialStability)(nil), // 4: shotfs.v1.PartialStability
+	(*ChunkList)(nil),        // 5: shotfs.v1.ChunkList
+	(*Chunk)(nil),            // 6: shotfs.v1.Chunk
 }
 var file_exclusion_proto_depIdxs = []int32{
 	3, // 0: shotfs.v1.ExcludedVersions.ranges:type_name -> shotfs.v1.ExcludedRange
 	1, // 1: shotfs.v1.ExcludedRange.exclusion:type_name -> shotfs.v1.Exclusion
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 2: shotfs.v1.ChunkList.chunks:type_name -> shotfs.v1.Chunk
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_exclusion_proto_init() }
@@ -336,13 +396,14 @@ func file_exclusion_proto_init() {
 	if File_exclusion_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_exclusion_proto_rawDesc), len(file_exclusion_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -920,6 +920,7 @@ type PeerRequest struct {
 	//	*PeerRequest_PositionQuery
 	//	*PeerRequest_FetchAfter
 	//	*PeerRequest_ExportId
+	//	*PeerRequest_LocateChunks
 	Body          isPeerRequest_Body `protobuf_oneof:"body"`
 	BorrowRight   Right              `protobuf:"varint,15,opt,name=borrow_right,json=borrowRight,proto3,enum=shotfs.v1.Right" json:"borrow_right,omitempty"` // Of borrow_inode.
 	FetchSize     uint32             `protobuf:"varint,40,opt,name=fetch_size,json=fetchSize,proto3" json:"fetch_size,omitempty"`                            // With fetch_after, from cluster version 5: the bytes to send, if more than 8 MiB.
@@ -1044,6 +1045,15 @@ func (x *PeerRequest) GetExportId() uint64 {
 	return 0
 }
 
+func (x *PeerRequest) GetLocateChunks() *ChunkList {
+	if x != nil {
+		if x, ok := x.Body.(*PeerRequest_LocateChunks); ok {
+			return x.LocateChunks
+		}
+	}
+	return nil
+}
+
 func (x *PeerRequest) GetBorrowRight() Right {
 	if x != nil {
 		return x.BorrowRight
@@ -1082,6 +1092,10 @@ type PeerRequest_ExportId struct {
 	ExportId uint64 `protobuf:"fixed64,14,opt,name=export_id,json=exportId,proto3,oneof"` // Renews this snapshot. Zero asks for a new one.
 }
 
+type PeerRequest_LocateChunks struct {
+	LocateChunks *ChunkList `protobuf:"bytes,120,opt,name=locate_chunks,json=locateChunks,proto3,oneof"` // From cluster version 5. See namespace.View.LocateChunks.
+}
+
 func (*PeerRequest_Mutation) isPeerRequest_Body() {}
 
 func (*PeerRequest_BorrowInode) isPeerRequest_Body() {}
@@ -1091,6 +1105,8 @@ func (*PeerRequest_PositionQuery) isPeerRequest_Body() {}
 func (*PeerRequest_FetchAfter) isPeerRequest_Body() {}
 
 func (*PeerRequest_ExportId) isPeerRequest_Body() {}
+
+func (*PeerRequest_LocateChunks) isPeerRequest_Body() {}
 
 // PositionQuery asks for the applied vector after a Raft commit of the fenced sites.
 type PositionQuery struct {
@@ -1148,6 +1164,7 @@ type PeerResponse struct {
 	Remainder              *Mutation              `protobuf:"bytes,7,opt,name=remainder,proto3" json:"remainder,omitempty"` // The independent parts of the mutation that other sites own.
 	Export                 *InstallProgress       `protobuf:"bytes,8,opt,name=export,proto3" json:"export,omitempty"`
 	HeadHash               []byte                 `protobuf:"bytes,9,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"` // Of the source's own record in vector.
+	LocatedChunks          *ChunkList             `protobuf:"bytes,120,opt,name=located_chunks,json=locatedChunks,proto3" json:"located_chunks,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1245,6 +1262,13 @@ func (x *PeerResponse) GetHeadHash() []byte {
 	return nil
 }
 
+func (x *PeerResponse) GetLocatedChunks() *ChunkList {
+	if x != nil {
+		return x.LocatedChunks
+	}
+	return nil
+}
+
 type StabilityReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AppliedVector []uint64               `protobuf:"varint,1,rep,packed,name=applied_vector,json=appliedVector,proto3" json:"applied_vector,omitempty"`
@@ -1311,7 +1335,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"/\n" +
+	"peer.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\x0emutation.proto\x1a\frecord.proto\"/\n" +
 	"\fProbeRequest\x12\x1f\n" +
 	"\vother_sites\x18\x01 \x01(\bR\n" +
 	"otherSites\")\n" +
@@ -1381,7 +1405,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12#\n" +
 	"\rechoed_uptime\x18\x04 \x01(\x03R\fechoedUptime\x12\x1d\n" +
 	"\n" +
-	"round_trip\x18\x05 \x01(\x03R\troundTrip\"\x86\x04\n" +
+	"round_trip\x18\x05 \x01(\x03R\troundTrip\"\xc3\x04\n" +
 	"\vPeerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x17destination_incarnation\x18\x02 \x01(\x06R\x16destinationIncarnation\x12#\n" +
@@ -1394,13 +1418,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eposition_query\x18\f \x01(\v2\x18.shotfs.v1.PositionQueryH\x00R\rpositionQuery\x128\n" +
 	"\vfetch_after\x18\r \x01(\v2\x15.shotfs.v1.StreamHeadH\x00R\n" +
 	"fetchAfter\x12\x1d\n" +
-	"\texport_id\x18\x0e \x01(\x06H\x00R\bexportId\x123\n" +
+	"\texport_id\x18\x0e \x01(\x06H\x00R\bexportId\x12;\n" +
+	"\rlocate_chunks\x18x \x01(\v2\x14.shotfs.v1.ChunkListH\x00R\flocateChunks\x123\n" +
 	"\fborrow_right\x18\x0f \x01(\x0e2\x10.shotfs.v1.RightR\vborrowRight\x12\x1d\n" +
 	"\n" +
 	"fetch_size\x18( \x01(\rR\tfetchSizeB\x06\n" +
 	"\x04body\"2\n" +
 	"\rPositionQuery\x12!\n" +
-	"\ffor_recovery\x18\x01 \x01(\bR\vforRecovery\"\xf1\x02\n" +
+	"\ffor_recovery\x18\x01 \x01(\bR\vforRecovery\"\xae\x03\n" +
 	"\fPeerResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x17destination_incarnation\x18\x02 \x01(\x06R\x16destinationIncarnation\x12&\n" +
@@ -1410,17 +1435,19 @@ const file_peer_proto_rawDesc = "" +
 	"\x06result\x18\x06 \x01(\v2\x19.shotfs.v1.MutationResultR\x06result\x121\n" +
 	"\tremainder\x18\a \x01(\v2\x13.shotfs.v1.MutationR\tremainder\x122\n" +
 	"\x06export\x18\b \x01(\v2\x1a.shotfs.v1.InstallProgressR\x06export\x12\x1b\n" +
-	"\thead_hash\x18\t \x01(\fR\bheadHash\"{\n" +
+	"\thead_hash\x18\t \x01(\fR\bheadHash\x12;\n" +
+	"\x0elocated_chunks\x18x \x01(\v2\x14.shotfs.v1.ChunkListR\rlocatedChunks\"{\n" +
 	"\x0fStabilityReport\x12%\n" +
 	"\x0eapplied_vector\x18\x01 \x03(\x04R\rappliedVector\x12\x1d\n" +
 	"\n" +
 	"pin_vector\x18\x02 \x03(\x04R\tpinVector\x12\"\n" +
-	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins2\x97\x02\n" +
+	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins2\xd3\x02\n" +
 	"\x04Peer\x12<\n" +
 	"\aDeliver\x12\x13.shotfs.v1.Envelope\x1a\x1a.shotfs.v1.DeliverResponse(\x01\x12R\n" +
 	"\rBeginRecovery\x12\x1f.shotfs.v1.BeginRecoveryRequest\x1a .shotfs.v1.BeginRecoveryResponse\x12A\n" +
 	"\tReadState\x12\x1b.shotfs.v1.ReadStateRequest\x1a\x15.shotfs.v1.StatePiece0\x01\x12:\n" +
-	"\x05Probe\x12\x17.shotfs.v1.ProbeRequest\x1a\x18.shotfs.v1.ProbeResponseB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x05Probe\x12\x17.shotfs.v1.ProbeRequest\x1a\x18.shotfs.v1.ProbeResponse\x12:\n" +
+	"\fLocateChunks\x12\x14.shotfs.v1.ChunkList\x1a\x14.shotfs.v1.ChunkListB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1457,11 +1484,12 @@ var file_peer_proto_goTypes = []any{
 	(*KeyRange)(nil),              // 18: shotfs.v1.KeyRange
 	(*Record)(nil),                // 19: shotfs.v1.Record
 	(*Mutation)(nil),              // 20: shotfs.v1.Mutation
-	(Right)(0),                    // 21: shotfs.v1.Right
-	(*Error)(nil),                 // 22: shotfs.v1.Error
-	(*MutationResult)(nil),        // 23: shotfs.v1.MutationResult
-	(*InstallProgress)(nil),       // 24: shotfs.v1.InstallProgress
-	(*Pin)(nil),                   // 25: shotfs.v1.Pin
+	(*ChunkList)(nil),             // 21: shotfs.v1.ChunkList
+	(Right)(0),                    // 22: shotfs.v1.Right
+	(*Error)(nil),                 // 23: shotfs.v1.Error
+	(*MutationResult)(nil),        // 24: shotfs.v1.MutationResult
+	(*InstallProgress)(nil),       // 25: shotfs.v1.InstallProgress
+	(*Pin)(nil),                   // 26: shotfs.v1.Pin
 }
 var file_peer_proto_depIdxs = []int32{
 	18, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
@@ -1480,25 +1508,29 @@ var file_peer_proto_depIdxs = []int32{
 	20, // 13: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
 	14, // 14: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
 	8,  // 15: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
-	21, // 16: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
-	22, // 17: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
-	23, // 18: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
-	20, // 19: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
-	24, // 20: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
-	25, // 21: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
-	7,  // 22: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
-	3,  // 23: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
-	5,  // 24: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
-	0,  // 25: shotfs.v1.Peer.Probe:input_type -> shotfs.v1.ProbeRequest
-	2,  // 26: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
-	4,  // 27: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
-	6,  // 28: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
-	1,  // 29: shotfs.v1.Peer.Probe:output_type -> shotfs.v1.ProbeResponse
-	26, // [26:30] is the sub-list for method output_type
-	22, // [22:26] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 16: shotfs.v1.PeerRequest.locate_chunks:type_name -> shotfs.v1.ChunkList
+	22, // 17: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
+	23, // 18: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
+	24, // 19: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
+	20, // 20: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
+	25, // 21: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
+	21, // 22: shotfs.v1.PeerResponse.located_chunks:type_name -> shotfs.v1.ChunkList
+	26, // 23: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
+	7,  // 24: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
+	3,  // 25: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
+	5,  // 26: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
+	0,  // 27: shotfs.v1.Peer.Probe:input_type -> shotfs.v1.ProbeRequest
+	21, // 28: shotfs.v1.Peer.LocateChunks:input_type -> shotfs.v1.ChunkList
+	2,  // 29: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
+	4,  // 30: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
+	6,  // 31: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
+	1,  // 32: shotfs.v1.Peer.Probe:output_type -> shotfs.v1.ProbeResponse
+	21, // 33: shotfs.v1.Peer.LocateChunks:output_type -> shotfs.v1.ChunkList
+	29, // [29:34] is the sub-list for method output_type
+	24, // [24:29] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1507,6 +1539,7 @@ func file_peer_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_exclusion_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
 	file_peer_proto_msgTypes[7].OneofWrappers = []any{
@@ -1524,6 +1557,7 @@ func file_peer_proto_init() {
 		(*PeerRequest_PositionQuery)(nil),
 		(*PeerRequest_FetchAfter)(nil),
 		(*PeerRequest_ExportId)(nil),
+		(*PeerRequest_LocateChunks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

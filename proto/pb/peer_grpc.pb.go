@@ -25,6 +25,7 @@ const (
 	Peer_BeginRecovery_FullMethodName = "/shotfs.v1.Peer/BeginRecovery"
 	Peer_ReadState_FullMethodName     = "/shotfs.v1.Peer/ReadState"
 	Peer_Probe_FullMethodName         = "/shotfs.v1.Peer/Probe"
+	Peer_LocateChunks_FullMethodName  = "/shotfs.v1.Peer/LocateChunks"
 )
 
 // PeerClient is the client API for Peer service.
@@ -39,6 +40,8 @@ type PeerClient interface {
 	ReadState(ctx context.Context, in *ReadStateRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StatePiece], error)
 	// Probe tests whether a node leads its site or, with other_sites, whether it reaches the leader of another.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
+	// LocateChunks has the leader of the caller's own site ask the other sites, as PeerRequest.locate_chunks.
+	LocateChunks(ctx context.Context, in *ChunkList, opts ...grpc.CallOption) (*ChunkList, error)
 }
 
 type peerClient struct {
@@ -101,6 +104,16 @@ func (c *peerClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *peerClient) LocateChunks(ctx context.Context, in *ChunkList, opts ...grpc.CallOption) (*ChunkList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChunkList)
+	err := c.cc.Invoke(ctx, Peer_LocateChunks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -113,6 +126,8 @@ type PeerServer interface {
 	ReadState(*ReadStateRequest, grpc.ServerStreamingServer[StatePiece]) error
 	// Probe tests whether a node leads its site or, with other_sites, whether it reaches the leader of another.
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
+	// LocateChunks has the leader of the caller's own site ask the other sites, as PeerRequest.locate_chunks.
+	LocateChunks(context.Context, *ChunkList) (*ChunkList, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -134,6 +149,9 @@ func (UnimplementedPeerServer) ReadState(*ReadStateRequest, grpc.ServerStreaming
 }
 func (UnimplementedPeerServer) Probe(context.Context, *ProbeRequest) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedPeerServer) LocateChunks(context.Context, *ChunkList) (*ChunkList, error) {
+	return nil, status.Error(codes.Unimplemented, "method LocateChunks not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -210,6 +228,24 @@ func _Peer_Probe_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_LocateChunks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChunkList)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).LocateChunks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_LocateChunks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).LocateChunks(ctx, req.(*ChunkList))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -224,6 +260,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Probe",
 			Handler:    _Peer_Probe_Handler,
+		},
+		{
+			MethodName: "LocateChunks",
+			Handler:    _Peer_LocateChunks_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1150,15 +1150,16 @@ func (x *StoredLease) GetHadLeasedKeys() bool {
 }
 
 type StoredSite struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Info            *SiteInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	Heir            uint32                 `protobuf:"varint,2,opt,name=heir,proto3" json:"heir,omitempty"`
-	LastLeaseNumber uint64                 `protobuf:"varint,3,opt,name=last_lease_number,json=lastLeaseNumber,proto3" json:"last_lease_number,omitempty"`
-	NodeStates      map[string]NodeState   `protobuf:"bytes,4,rep,name=node_states,json=nodeStates,proto3" json:"node_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=shotfs.v1.NodeState"`
-	StreamId        []byte                 `protobuf:"bytes,15,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"` // From the hash of the first record of the site's stream whose format is at least 3.
-	Exclusions      []*Exclusion           `protobuf:"bytes,120,rep,name=exclusions,proto3" json:"exclusions,omitempty"`            // Those that this site has begun and not ended, by site.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Info             *SiteInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Heir             uint32                 `protobuf:"varint,2,opt,name=heir,proto3" json:"heir,omitempty"`
+	LastLeaseNumber  uint64                 `protobuf:"varint,3,opt,name=last_lease_number,json=lastLeaseNumber,proto3" json:"last_lease_number,omitempty"`
+	NodeStates       map[string]NodeState   `protobuf:"bytes,4,rep,name=node_states,json=nodeStates,proto3" json:"node_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=shotfs.v1.NodeState"`
+	StreamId         []byte                 `protobuf:"bytes,15,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`                                  // From the hash of the first record of the site's stream whose format is at least 3.
+	Exclusions       []*Exclusion           `protobuf:"bytes,120,rep,name=exclusions,proto3" json:"exclusions,omitempty"`                                             // Those that this site has begun and not ended, by site.
+	RevocationVector []uint64               `protobuf:"varint,121,rep,packed,name=revocation_vector,json=revocationVector,proto3" json:"revocation_vector,omitempty"` // The exclusions of this site that began within it are revoked.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredSite) Reset() {
@@ -1229,6 +1230,13 @@ func (x *StoredSite) GetStreamId() []byte {
 func (x *StoredSite) GetExclusions() []*Exclusion {
 	if x != nil {
 		return x.Exclusions
+	}
+	return nil
+}
+
+func (x *StoredSite) GetRevocationVector() []uint64 {
+	if x != nil {
+		return x.RevocationVector
 	}
 	return nil
 }
@@ -1403,8 +1411,8 @@ type StoredGarbage struct {
 	Inode         uint64                 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
 	FirstVersion  uint64                 `protobuf:"varint,4,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	LastVersion   uint64                 `protobuf:"varint,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	Site          uint32                 `protobuf:"varint,6,opt,name=site,proto3" json:"site,omitempty"`                                          // The site of the record. It deletes the bucket's copy.
-	ExcludedSites uint64                 `protobuf:"varint,120,opt,name=excluded_sites,json=excludedSites,proto3" json:"excluded_sites,omitempty"` // The deletion need not wait for these.
+	Site          uint32                 `protobuf:"varint,6,opt,name=site,proto3" json:"site,omitempty"`              // The site of the record. It deletes the bucket's copy.
+	Exclusions    []*Exclusion           `protobuf:"bytes,121,rep,name=exclusions,proto3" json:"exclusions,omitempty"` // Of site. The deletion need not wait for their sites, unless they are revoked.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,11 +1489,11 @@ func (x *StoredGarbage) GetSite() uint32 {
 	return 0
 }
 
-func (x *StoredGarbage) GetExcludedSites() uint64 {
+func (x *StoredGarbage) GetExclusions() []*Exclusion {
 	if x != nil {
-		return x.ExcludedSites
+		return x.Exclusions
 	}
-	return 0
+	return nil
 }
 
 // StoredQueuedDeletion is an entry of the site's deletion queue.
@@ -1906,7 +1914,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fcompleted_below\x18\x02 \x01(\x04R\x0ecompletedBelow\x12)\n" +
 	"\x10highest_sequence\x18\x03 \x01(\x04R\x0fhighestSequence\x12#\n" +
 	"\rhighest_inode\x18\x04 \x01(\x04R\fhighestInode\x12&\n" +
-	"\x0fhad_leased_keys\x18\x05 \x01(\bR\rhadLeasedKeys\"\xe5\x02\n" +
+	"\x0fhad_leased_keys\x18\x05 \x01(\bR\rhadLeasedKeys\"\x92\x03\n" +
 	"\n" +
 	"StoredSite\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.shotfs.v1.SiteInfoR\x04info\x12\x12\n" +
@@ -1917,7 +1925,8 @@ const file_storage_proto_rawDesc = "" +
 	"\tstream_id\x18\x0f \x01(\fR\bstreamId\x124\n" +
 	"\n" +
 	"exclusions\x18x \x03(\v2\x14.shotfs.v1.ExclusionR\n" +
-	"exclusions\x1aS\n" +
+	"exclusions\x12+\n" +
+	"\x11revocation_vector\x18y \x03(\x04R\x10revocationVector\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xd7\x02\n" +
@@ -1934,15 +1943,17 @@ const file_storage_proto_rawDesc = "" +
 	"has_quotas\x18Z \x01(\bR\thasQuotas\"@\n" +
 	"\x0eStoredTrimMark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xfc\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x8b\x02\n" +
 	"\rStoredGarbage\x124\n" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12\x1c\n" +
 	"\tlocations\x18\x02 \x01(\x04R\tlocations\x12\x14\n" +
 	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12#\n" +
 	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x05 \x01(\x04R\vlastVersion\x12\x12\n" +
-	"\x04site\x18\x06 \x01(\rR\x04site\x12%\n" +
-	"\x0eexcluded_sites\x18x \x01(\x04R\rexcludedSites\"\x90\x01\n" +
+	"\x04site\x18\x06 \x01(\rR\x04site\x124\n" +
+	"\n" +
+	"exclusions\x18y \x03(\v2\x14.shotfs.v1.ExclusionR\n" +
+	"exclusions\"\x90\x01\n" +
 	"\x14StoredQueuedDeletion\x124\n" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12!\n" +
 	"\ffrom_volumes\x18\x02 \x01(\bR\vfromVolumes\x12\x1f\n" +
@@ -2057,19 +2068,20 @@ var file_storage_proto_depIdxs = []int32{
 	33, // 17: shotfs.v1.StoredSite.exclusions:type_name -> shotfs.v1.Exclusion
 	12, // 18: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
 	34, // 19: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
-	34, // 20: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
-	20, // 21: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	21, // 22: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	35, // 23: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
-	36, // 24: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
-	22, // 25: shotfs.v1.StoredLocalState.partial_garbage_cursors:type_name -> shotfs.v1.StoredLocalState.PartialGarbageCursorsEntry
-	29, // 26: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
-	37, // 27: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	33, // 20: shotfs.v1.StoredGarbage.exclusions:type_name -> shotfs.v1.Exclusion
+	34, // 21: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
+	20, // 22: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	21, // 23: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	35, // 24: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
+	36, // 25: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
+	22, // 26: shotfs.v1.StoredLocalState.partial_garbage_cursors:type_name -> shotfs.v1.StoredLocalState.PartialGarbageCursorsEntry
+	29, // 27: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
+	37, // 28: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }

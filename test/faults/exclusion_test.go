@@ -16,6 +16,7 @@ import (
 )
 
 // Each version of the frame has another size. The records between the last two keep van in the state with the deleted one for seconds.
+// Before that, van stays inside the exclusion for as long as lon is down, and reads a file from it.
 func TestVersionsWrittenDuringACutAreDeletedAndNeverShown(t *testing.T) {
 	const recordCount, recordSize = 100, 40 << 10
 	topology := devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "van", "mum")
@@ -34,6 +35,7 @@ func TestVersionsWrittenDuringACutAreDeletedAndNeverShown(t *testing.T) {
 		return nil
 	})
 
+	kept := c.WriteFiles(t, "lon", "kept", frameSize)
 	deleted := c.WriteFiles(t, "lon", "shot", frameSize+1)
 	for range recordCount {
 		require.NoError(t, syscall.Setxattr(c.GetPath("lon", "shot"), "user.data", coretest.GenerateData(recordSize), 0))
@@ -42,7 +44,16 @@ func TestVersionsWrittenDuringACutAreDeletedAndNeverShown(t *testing.T) {
 	c.waitForDeletion(deleted, stores...)
 	require.NotEmpty(t, c.SearchDisks(t, before, stores...), "van still shows this version")
 
+	require.NoError(t, c.Pause(t.Context(), "lon-meta-1"))
 	require.NoError(t, c.Heal(t.Context()))
+	harness.WaitUntil(t, func() error {
+		_, err := os.Stat(c.GetPath("van", "kept/0.exr"))
+		if !errors.Is(err, os.ErrNotExist) {
+			require.NoError(t, err)
+		}
+		return err
+	})
+	c.requireContents("van", kept)
 	harness.WaitUntil(t, func() error {
 		info, err := os.Stat(c.GetPath("van", "shot/0.exr"))
 		if err != nil {
@@ -56,5 +67,6 @@ func TestVersionsWrittenDuringACutAreDeletedAndNeverShown(t *testing.T) {
 		return nil
 	})
 	c.requireContents("van", current)
+	require.NoError(t, c.Resume(t.Context(), "lon-meta-1"))
 	c.waitForDeletion(before, stores...)
 }

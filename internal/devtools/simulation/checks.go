@@ -176,12 +176,12 @@ func (s *site) checkCopies() {
 		current, retained, err := view.ListChunks(core.InodeID(inode.GetId()))
 		s.checkError(err)
 		for _, chunk := range slices.Concat(current, retained) {
-			for location := range core.GetLocations(chunk).Without(core.LocationInline).All() {
+			for location := range (core.GetLocations(chunk) | core.GetLocations(s.locatedChunks[string(chunk.GetId())])).Without(core.LocationInline).All() {
 				wasErased := location.IsSite() && s.getSite(core.SiteID(location)).hasLostState()
 				if s.copies[copyKey{location, string(chunk.GetId())}] != nil || wasErased {
 					continue
 				}
-				if s.needsCopies(core.InodeID(inode.GetId()), chunk) {
+				if s.getShownLocations(core.InodeID(inode.GetId()), chunk).Contains(location) {
 					s.failf("site %d references chunk %x at location %d, which has no copy", s.id, chunk.GetId(), location)
 				}
 				s.counts["hidden reference to a deleted copy"]++

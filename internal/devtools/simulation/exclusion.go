@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -45,6 +47,7 @@ func (s *simulation) startExclusionFaults() {
 	s.scheduleEvent(s.drawDuration(2*time.Second), startCut)
 	for _, writer := range s.sites {
 		writer.startOverwrites()
+		writer.startChunkInquiries()
 	}
 }
 
@@ -107,38 +110,97 @@ func (c *client) requestLease() {
 }
 
 func (s *site) isExcluded() bool {
-	id, err := s.getView().GetExclusionID(s.id)
+	isExcluded, err := s.getView().IsExcluded(s.id)
 	s.checkError(err)
-	return id != 0
+	return isExcluded
 }
 
-// isHidden reports whether a meta node of this site would refuse to show a version.
-func (s *site) isHidden(inode uint64, version *pb.Version) bool {
-	isHidden, err := s.getView().IsVersionHidden(s.id, core.InodeID(inode), version.GetNumber())
+// startChunkInquiries stands for the lookups that a meta node refuses. It never forgets an answer.
+func (s *site) startChunkInquiries() {
+	s.scheduleRepeatedly(time.Second, func() bool {
+		if s.leader != nil && s.isServing() && s.isExcluded() {
+			s.locateChunks()
+		}
+		return !s.destroyed
+	})
+}
+
+// locateChunks asks for the chunks of every hidden version.
+func (s *site) locateChunks() {
+	var missing []*pb.Chunk
+	for _, inode := range s.listInodes() {
+		versions, err := s.getView().ListVersions(core.InodeID(inode.GetId()), false)
+		s.checkError(err)
+		for _, version := range versions {
+			missing = append(missing, s.listUnlocatedChunks(inode.GetId(), version)...)
+		}
+	}
+	if asker := s.leader; len(missing) > 0 {
+		asker.stepEngine(func() {
+			asker.engine.LocateChunks(missing, func(located []*pb.Chunk, _ error) {
+				for _, chunk := range located {
+					s.counts["located chunk"]++
+					s.locatedChunks[string(chunk.GetId())] = chunk
+				}
+			})
+		})
+	}
+}
+
+func (s *site) listExcludedChunks(inode uint64, version *pb.Version) []*pb.Chunk {
+	chunks, err := s.getView().ListExcludedChunks(s.id, core.InodeID(inode), version.GetNumber())
 	s.checkError(err)
-	return isHidden && !s.showsHiddenVersions
+	return chunks
+}
+
+func (s *site) listUnlocatedChunks(inode uint64, version *pb.Version) []*pb.Chunk {
+	return slices.DeleteFunc(s.listExcludedChunks(inode, version), func(chunk *pb.Chunk) bool {
+		return namespace.IsLocated(chunk, s.locatedChunks[string(chunk.GetId())])
+	})
+}
+
+// showVersion returns version as a meta node of this site would show it, or nil if that would refuse it.
+func (s *site) showVersion(inode uint64, version *pb.Version) *pb.Version {
+	if s.showsHiddenVersions || len(s.listExcludedChunks(inode, version)) == 0 {
+		return version
+	} else if len(s.listUnlocatedChunks(inode, version)) > 0 {
+		return nil
+	}
+	shown := proto.CloneOf(version)
+	for _, chunk := range shown.GetChunks() {
+		namespace.RelocateChunk(chunk, s.locatedChunks[string(chunk.GetId())])
+	}
+	return shown
 }
 
 // openFile is findInode as a client sees it.
 func (s *site) openFile(link *pb.Link) *pb.Inode {
-	if inode := s.findInode(link); !s.isHidden(inode.GetId(), inode.GetVersion()) {
-		return inode
+	inode := s.findInode(link)
+	if inode.GetVersion() != nil {
+		if inode.Version = s.showVersion(inode.GetId(), inode.GetVersion()); inode.Version == nil {
+			s.counts["hidden version"]++
+			return nil
+		}
 	}
-	s.counts["hidden version"]++
-	return nil
+	return inode
 }
 
-// needsCopies reports whether a client of this site could ask for a copy of chunk, which inode names.
-func (s *site) needsCopies(inode core.InodeID, chunk *pb.Chunk) bool {
+// getShownLocations returns the locations that a client of this site could ask for a copy of chunk, which inode names.
+func (s *site) getShownLocations(inode core.InodeID, chunk *pb.Chunk) (locations core.LocationSet) {
 	if !s.isExcluded() {
-		return true
+		return core.GetLocations(chunk)
 	}
 	versions, err := s.getView().ListVersions(inode, true)
 	s.checkError(err)
-	return !hasInlineBytes(chunk) && slices.ContainsFunc(versions, func(version *pb.Version) bool {
-		namesChunk := slices.ContainsFunc(version.GetChunks(), func(other *pb.Chunk) bool { return bytes.Equal(other.GetId(), chunk.GetId()) })
-		return namesChunk && !s.isHidden(uint64(inode), version)
-	})
+	isSame := func(other *pb.Chunk) bool { return bytes.Equal(other.GetId(), chunk.GetId()) }
+	for _, version := range versions {
+		if index := slices.IndexFunc(version.GetChunks(), isSame); index >= 0 && !hasInlineBytes(chunk) {
+			if shown := s.showVersion(uint64(inode), version); shown != nil {
+				locations |= core.GetLocations(shown.GetChunks()[index])
+			}
+		}
+	}
+	return locations
 }
 
 func hasInlineBytes(chunk *pb.Chunk) bool {
@@ -172,11 +234,10 @@ func (s *site) checkSnapshotCopies() {
 				switch inode := entry.GetInode(); {
 				case core.IsDirectory(inode):
 					pending = append(pending, core.InodeID(inode.GetId()))
-				case !slices.ContainsFunc(inode.GetVersion().GetChunks(), s.lacksListedCopy):
-				case s.isHidden(inode.GetId(), inode.GetVersion()):
-					s.counts["hidden snapshot of a deleted copy"]++
-				default:
+				case slices.ContainsFunc(s.showVersion(inode.GetId(), inode.GetVersion()).GetChunks(), s.lacksListedCopy):
 					s.failf("site %d shows inode %d in snapshot %d, although a listed copy of %v is deleted", s.id, inode.GetId(), complete.Nonce, inode.GetVersion())
+				case slices.ContainsFunc(inode.GetVersion().GetChunks(), s.lacksListedCopy):
+					s.counts["hidden snapshot of a deleted copy"]++
 				}
 			}
 		}

@@ -142,6 +142,116 @@ func TestReturningSiteHidesOnlyChunksWrittenDuringItsExclusion(t *testing.T) {
 	require.NotNil(t, s.van.openFile(newLink(s.lon.directory, "changed")))
 }
 
+// readFile returns what a client that waits for the inquiry of its meta node opens, or nil.
+func (a actor) readFile(directory core.InodeID, name string) *pb.Inode {
+	a.locateChunks()
+	a.runFor(time.Second)
+	return a.openFile(newLink(directory, name))
+}
+
+func TestReturningSiteReadsWhatExistsDuringItsCatchUp(t *testing.T) {
+	s := newScenario(t)
+	heal := s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	deleted, superseded := s.lon.saveFileWithout("deleted", s.van), s.lon.saveFileWithout("superseded", s.van)
+	position := s.lon.getStatus().Vector.Get(s.lon.id)
+	s.lon.saveFileWithout("deleted", s.van)
+	s.runFor(collectionDuration)
+	require.Zero(t, s.countCopies(deleted))
+
+	s.limitImports(s.lon, s.van, func() uint64 { return position })
+	heal()
+	s.runFor(outageDuration)
+	s.lon.saveFileWithout("superseded", s.van)
+	s.runFor(collectionDuration)
+	require.True(t, s.van.isExcluded())
+	require.Equal(t, superseded.GetId(), s.van.readFile(s.lon.directory, "superseded").GetVersion().GetChunks()[0].GetId())
+	require.Nil(t, s.van.readFile(s.lon.directory, "deleted"))
+}
+
+func TestReturningSiteReadsAChunkWhoseListedCopiesWereDropped(t *testing.T) {
+	s := newScenario(t)
+	heal := s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	chunk, link := s.lon.saveFileWithout("frame", s.van, s.mum), newLink(s.lon.directory, "frame")
+	position := s.lon.getStatus().Vector.Get(s.lon.id)
+	s.runFor(time.Second)
+	s.mum.changeLocations(s.mum.findInode(link))
+	s.runFor(time.Second)
+	drop := &pb.LocationChange{
+		Inode: s.lon.findInode(link).GetId(), Location: uint32(s.lon.id), Chunks: []*pb.ChunkStamp{{Id: chunk.GetId()}}, ConfirmedLocations: uint64(core.AllLocations),
+	}
+	s.lon.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_DropLocations{DropLocations: &pb.DropLocations{Changes: []*pb.LocationChange{drop}}}})
+	s.runFor(collectionDuration)
+	require.Equal(t, 1, s.countCopies(chunk))
+
+	s.limitImports(s.lon, s.van, func() uint64 { return position })
+	heal()
+	s.runFor(outageDuration)
+	require.Equal(t, core.GetLocations(chunk).Without(s.lon.id.Location()).With(s.mum.id.Location()),
+		core.GetLocations(s.van.readFile(s.lon.directory, "frame").GetVersion().GetChunks()[0]))
+}
+
+func TestLocatedChunkOutlastsTheExclusionOfASiteThatWasLost(t *testing.T) {
+	s := newScenario(t)
+	healVan := s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	located := s.lon.saveFileWithout("frame", s.van)
+	s.runFor(time.Second)
+	healLon := s.isolateSite(s.lon.site)
+	healVan()
+	s.runFor(outageDuration)
+	s.van.pinned = s.van.readFile(s.lon.directory, "frame")
+	require.NotNil(t, s.van.pinned)
+
+	s.isolateSite(s.van.site)
+	healLon() // It has not noticed the return of van.
+	s.runFor(outageDuration)
+	s.lon.saveFileWithout("frame", s.van)
+	s.runFor(exclusionDuration)
+	later := s.lon.overwriteFile("other", s.van)
+	s.runFor(collectionDuration)
+	require.Equal(t, []int{2, 0}, []int{s.countCopies(located), s.countCopies(later)})
+}
+
+func TestRevocationProtectsAChunkThatAnotherPartitionHasReleased(t *testing.T) {
+	s := newScenario(t)
+	healVan := s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	located := s.lon.saveFileWithout("frame", s.van)
+	s.runFor(time.Second)
+	healHalves := s.cutLinksWhere(func(path link) bool {
+		isWithLon := func(id core.SiteID) bool { return id == s.lon.id || id == s.syd.id }
+		return isWithLon(path.from) != isWithLon(path.to)
+	})
+	healVan()
+	s.runFor(outageDuration)
+	s.lon.saveFileWithout("frame", s.van, s.mum)
+	require.NotNil(t, s.van.readFile(s.lon.directory, "frame"))
+	s.runFor(collectionDuration)
+	s.isolateSite(s.van.site)
+	healHalves()
+	s.runFor(2 * exclusionDuration)
+	require.Equal(t, 2, s.countCopies(located))
+}
+
+func TestIntermediateVersionWaitsForAnExcludedSite(t *testing.T) {
+	s := newScenario(t)
+	s.isolateSite(s.van.site)
+	s.runFor(exclusionDuration)
+	var chunks []*pb.Chunk
+	for link := newLink(s.lon.directory, "live"); len(chunks) < 2; {
+		if chunk := s.lon.uploadChunk(); !core.GetLocations(chunk).Contains(s.van.id.Location()) {
+			commit := s.lon.newCommit(link, pb.CommitMode_COMMIT_MODE_REPLACE, s.lon.findInode(link).GetVersion(), chunk)
+			commit.GetCommitFile().Version.Intermediate = true
+			s.lon.requireSuccess(commit)
+			chunks = append(chunks, chunk)
+		}
+	}
+	s.runFor(collectionDuration)
+	require.Equal(t, 2, s.countCopies(chunks[0]))
+}
+
 func TestGarbageWaitsForASiteThatWasExcludedAfterItsChunkWasAdded(t *testing.T) {
 	s := newScenario(t)
 	s.isolateSite(s.van.site)
@@ -228,7 +338,9 @@ func TestReturningSiteHidesASnapshotOfADeletedChunk(t *testing.T) {
 	inode, err := view.Lookup(s.lon.directory, []byte("frame"), true)
 	require.NoError(t, err)
 	require.Equal(t, chunk.GetId(), inode.GetVersion().GetChunks()[0].GetId())
-	require.True(t, s.van.isHidden(inode.GetId(), inode.GetVersion()))
+	s.van.startChunkInquiries()
+	s.runFor(outageDuration)
+	require.Nil(t, s.van.showVersion(inode.GetId(), inode.GetVersion()))
 }
 
 func TestRetirementEndsTheExclusionsOfItsSite(t *testing.T) {

@@ -134,12 +134,12 @@ func (s *site) checkSecondCopies(record *pb.Record) {
 	for _, effect := range record.GetEffects() {
 		for _, added := range effect.GetAddVersion().GetVersion().GetChunks() {
 			chunk, inode, err := s.getView().FindChunk(core.ChunkID(added.GetId()))
-			if err != nil || core.GetLocations(added).SurvivesSiteLoss() || !s.needsCopies(inode, chunk) {
+			if err != nil || core.GetLocations(added).SurvivesSiteLoss() || s.getShownLocations(inode, chunk) == 0 {
 				continue
 			}
 			s.counts["import of a deferred copy"]++
 			hasCopy := func(location core.Location) bool { return s.copies[copyKey{location, string(chunk.GetId())}] != nil }
-			if !slices.ContainsFunc(slices.Collect(core.GetLocations(chunk).Without(origin.id.Location()).All()), hasCopy) {
+			if !slices.ContainsFunc(slices.Collect(s.getShownLocations(inode, chunk).Without(origin.id.Location()).All()), hasCopy) {
 				s.failf("site %d has imported chunk %x, which it can read only from site %d", s.id, chunk.GetId(), origin.id)
 			}
 		}

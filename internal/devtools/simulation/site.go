@@ -34,7 +34,8 @@ type site struct {
 	deposed    *leader // An earlier leader that does not know of its successor.
 	clients    []*client
 
-	offlineActions []func() // See runOnceProtected.
+	offlineActions []func()             // See runOnceProtected.
+	locatedChunks  map[string]*pb.Chunk // By ID. See startChunkInquiries.
 
 	destroyed bool
 	retiring  bool
@@ -50,7 +51,7 @@ type checkpoint struct {
 }
 
 func (s *simulation) createSite() *site {
-	created := &site{simulation: s, id: core.SiteID(len(s.sites) + 1), clockSkew: s.drawDuration(5 * time.Second)}
+	created := &site{simulation: s, id: core.SiteID(len(s.sites) + 1), clockSkew: s.drawDuration(5 * time.Second), locatedChunks: map[string]*pb.Chunk{}}
 	s.sites = append(s.sites, created)
 	created.loadCheckpoint(checkpoint{})
 	return created

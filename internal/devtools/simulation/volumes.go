@@ -136,7 +136,7 @@ func (s *site) deleteCopy(key copyKey, reason string) {
 		return namesCopy(chunk) && (s.exclusionTimeout == 0 || len(chunk.GetInlineData()) == 0)
 	}
 	for _, other := range s.listTrustedSites() {
-		if chunk, inode, err := other.getView().FindChunk(core.ChunkID([]byte(key.chunk))); err == nil && namesCopy(chunk) && other.needsCopies(inode, chunk) {
+		if chunk, inode, err := other.getView().FindChunk(core.ChunkID([]byte(key.chunk))); err == nil && other.getShownLocations(inode, chunk).Contains(key.location) {
 			s.failf("%s by site %d of chunk %x at location %d, which site %d references", reason, s.id, key.chunk, key.location, other.id)
 		}
 		for _, reader := range other.clients {

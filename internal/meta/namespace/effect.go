@@ -80,8 +80,7 @@ func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 	case *pb.Effect_MarkHardLinked:
 		t.markHardLinked(node, change.MarkHardLinked)
 	case *pb.Effect_AddVersion:
-		t.addVersion(node, change.AddVersion)
-		t.updateExcludedVersions(node, change.AddVersion.GetVersion())
+		t.addVersionWithExclusions(node, change.AddVersion)
 	case *pb.Effect_Delete:
 		t.deleteInode(node, change.Delete)
 	case *pb.Effect_Undelete:

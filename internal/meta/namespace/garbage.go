@@ -37,6 +37,19 @@ func makeSubjectKey(subject []byte) []byte { return append(tableGarbageSubject.m
 // isGarbagePending reports whether the release or lease end of subject is unstable or pinned.
 func (v *View) isGarbagePending(subject []byte) bool { return v.hasKey(makeSubjectKey(subject)) }
 
+// findGarbage returns the entry of subject, or nil unless isGarbagePending.
+func (v *View) findGarbage(subject []byte) *pb.StoredGarbage {
+	prefix := v.readBytes(makeSubjectKey(subject))
+	if prefix == nil {
+		return nil
+	}
+	key := slices.Concat(prefix, subject)
+	if garbage := readMessage[pb.StoredGarbage](v, key); garbage != nil {
+		return garbage
+	}
+	return readMessage[pb.StoredGarbage](v, append(tableGarbage.makeKey(uint64(pinnedStream)), key...))
+}
+
 // isDropPending is isGarbagePending for any drop of a chunk from location.
 func (v *View) isDropPending(chunkID []byte, location core.Location) bool {
 	return v.hasPrefix(makeSubjectKey(makeChunkSubject(chunkID, location)))
@@ -61,7 +74,7 @@ func (v *View) MayHaveForbiddenGarbage(vector core.Vector) (bool, error) {
 
 // addGarbage queues subject until the current record is stable.
 func (t *transaction) addGarbage(subject []byte, garbage *pb.StoredGarbage) {
-	garbage.Site, garbage.ExcludedSites = t.record.Site, uint64(t.findSitesExcludedFromGarbage(garbage))
+	garbage.Site, garbage.Exclusions = t.record.Site, t.listGarbageExclusions(garbage)
 	prefix := tableGarbage.makeKey(uint64(garbage.Site), t.record.Position)
 	t.writeBytes(makeSubjectKey(subject), prefix)
 	t.writeMessage(append(prefix, subject...), garbage)
@@ -121,7 +134,7 @@ type garbageCollector struct {
 }
 
 func (c garbageCollector) isPartiallyCollectable(garbage *pb.StoredGarbage) bool {
-	return c.absentSites != 0 && c.absentSites&^garbage.ExcludedSites == 0
+	return c.absentSites != 0 && c.absentSites&^uint64(c.findSitesExcludedFromGarbage(garbage)) == 0
 }
 
 // collectStream processes a queue from its cursor, and reports whether it reached end.

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -43,5 +45,5 @@ func (p *planner) planEndOwnLeases() error {
 	for _, lease := range p.listLeases(p.site) {
 		request.Leases = append(request.Leases, lease.GetId())
 	}
-	return p.planEndLease(request)
+	return cmp.Or(p.planEndLease(request), p.planRevocationOfAll())
 }

@@ -271,7 +271,7 @@ func (p *planner) planRetireSite(request *pb.RetireSite) error {
 		return core.Errorf(core.KindInvalid, "site %s must be fenced before it is retired", p.formatSite(core.SiteID(request.Site)))
 	}
 	p.addEffect(&pb.Effect{Change: &pb.Effect_RetireSite{RetireSite: request}})
-	return nil
+	return p.planRevocationOfAll()
 }
 
 // retireSite touches no inode: getObject and exportChunk consult the site table.

@@ -9,18 +9,22 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-const catchUpPollInterval = 200 * time.Millisecond
+const minCatchUpPollInterval, maxCatchUpPollInterval = 20 * time.Millisecond, 200 * time.Millisecond
 
 // Query answers queries from state that includes every change that any client
 // of the site had seen when Query was called. The error of a single query is in
 // its answer. Every answer was current at the returned Raft index or a later one.
 //
-// A site that returns from a long cut refuses the files that were written meanwhile until it has caught up.
+// A site that returns from a long cut refuses a version that was written meanwhile until a peer has located its chunks, or it has been superseded.
 // Query waits for that until core.OutageTimeout after the first refusal.
 func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer, uint64, error) {
 	for startTime := time.Now(); ; {
 		answers, index, err := c.queryOnce(ctx, queries)
-		if !slices.ContainsFunc(answers, awaitsCatchUp) || time.Since(startTime) >= core.OutageTimeout || core.Sleep(ctx, catchUpPollInterval) != nil {
+		if !slices.ContainsFunc(answers, awaitsCatchUp) {
+			return answers, index, err
+		}
+		elapsed := time.Since(startTime)
+		if elapsed >= core.OutageTimeout || core.Sleep(ctx, min(max(elapsed/4, minCatchUpPollInterval), maxCatchUpPollInterval)) != nil {
 			return answers, index, err
 		}
 	}

@@ -188,6 +188,8 @@ func (t *task) serveRequest(source core.SiteID, request *pb.PeerRequest, respons
 		err = t.serveFetch(source, body.FetchAfter, int(request.GetFetchSize()))
 	case *pb.PeerRequest_ExportId:
 		response.Export, err = t.exportState(source, body.ExportId)
+	case *pb.PeerRequest_LocateChunks:
+		response.LocatedChunks, err = t.serveLocateChunks(source, body.LocateChunks)
 	default:
 		err = core.Errorf(core.KindUnsupported, "site %s does not know the type of the request", t.getSiteName(t.Site))
 	}

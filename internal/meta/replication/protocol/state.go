@@ -18,7 +18,7 @@ type siteState struct {
 	// members are the sites that are not retired. fenced includes the retired sites, and
 	// fences that are not committed yet.
 	members, retired, fenced siteSet
-	excluded                 siteSet // By this site. See updateExclusions.
+	exclusions               namespace.ExclusionState
 	recovering               bool
 	incomplete               bool // The site has no state, or part of a peer's. Implies recovering.
 	offline                  bool
@@ -82,13 +82,13 @@ func (e *Engine) formatSiteNames(sites siteSet) string {
 func (e *Engine) loadState() error {
 	return e.Environment.View(func(view *namespace.View) error {
 		status, err := view.GetStatus()
-		excluded, excludedErr := view.GetExcludedSites(e.Site)
-		if err := cmp.Or(err, excludedErr); err != nil {
+		exclusions, exclusionErr := view.GetExclusionState(e.Site)
+		if err := cmp.Or(err, exclusionErr); err != nil {
 			return err
 		}
 		fenced := e.state.fenced
 		e.state = newSiteState(status)
-		e.state.fenced, e.state.excluded = e.state.fenced|fenced, siteSet(excluded)
+		e.state.fenced, e.state.exclusions = e.state.fenced|fenced, exclusions
 		return nil
 	})
 }
