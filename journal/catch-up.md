@@ -54,5 +54,5 @@ It was designed, and not built.
 3. **One atomic step on every replica.** Tables of 30 GB must be staged through the Raft log, survive a replica's checkpoint, and be ingested together. Today's installation replaces range by range, and the site serves nothing meanwhile.
 4. **The records too.** `watch`, placement and third sites read the stream, so its 450 bytes per record cross the link in addition. At 1 Gbit/s the records alone allow 280,000 a second, and both together perhaps half of that before compression.
 
-[deletion-in-a-cut.md](deletion-in-a-cut.md) gets its safety without that step. The step would remove its price, the refusal of new versions during the catch-up.
+[deletion-in-a-cut.md](deletion-in-a-cut.md) gets its safety without that step. The step would remove its price, the refusal of deleted versions during the catch-up.
 The alternative for the rate alone is to apply the effects of different inodes in parallel, and only those on shared keys in order.

@@ -17,7 +17,7 @@ And when it returns, it replays every intermediate state, in which a file's curr
 | That, and the returning site copies a peer's state | It serves nothing during the copy, loses its leases, and stays down if the link fails again. A state of 320 GB takes 43 minutes at 1 Gbit/s (computed) |
 | That, and it ingests the net change in one step | The best behavior, and not built. [catch-up.md](catch-up.md) says what it needs |
 | The returning site serves nothing until it has caught up | A second cut would leave it unable to serve even its own files |
-| The bound is a record in the writer's own stream, and the returning site refuses only the versions behind it | Chosen |
+| The bound is a record in the writer's own stream, and the returning site refuses only the versions behind it | Chosen, and then [narrowed](#reading-during-the-catch-up) to those that are gone |
 
 ## Design
 
@@ -42,12 +42,40 @@ Each of these cases came from looking for a way to break it:
 | A new site copies a state from inside an exclusion, and is not excluded itself | It first applies what the peers had when they listed it as a member |
 | A snapshot shows a version that has expired | Its preserved extents count as hidden too |
 
+## Reading during the catch-up
+
+At first the returning site refused every version of the interval until it had applied the end, even if nothing had been deleted. If the excluding site was lost before its ending record, that lasted until its retirement.
+846fced read all of those versions.
+
+| Option | Verdict |
+| --- | --- |
+| Peers announce the latest birth or supersession of any deleted chunk | One directory with `keep_versions: 0`, or one dropped copy, moves that bound to the end of the cut and hides everything |
+| That, and dropped copies wait for the excluded site | A site under `evict_origin` fills up again |
+| The sender marks each record whose chunks still exist | Exact, but a random read at the sender and a write at the receiver for each of 60 million records, few of which anybody opens |
+| The returning site asks a peer when a lookup meets such a chunk | Chosen. It is exact, stores nothing, and costs the catch-up nothing |
+
+The answer has the chunk's present locations, which replace dropped ones. It holds until the asking site has applied a later drop, which the generation shows. The meta node refuses the lookup at once, asks in the background,
+and the client polls from every 20 ms, so the other queries of a stream do not wait.
+
+An answer must stay true although the asking site may be cut off again. It does once the peer has applied the end of the exclusion. Without that record, the excluding site may be alive in another partition and release the chunk later.
+So every site that reaches the excluded one emits a *revocation*. A deletion needs a report of the answering peer that covers the release, and the deleting site has applied all that a report covers, so it has the revocation by then.
+
+| Case | Rule |
+| --- | --- |
+| The answering peer is excluded from the chunk too, so nobody needs its report | It does not answer from a revocation |
+| The only copy of a revocation is lost with its site | A retirement and a recovery revoke every exclusion |
+| The excluding site returns, and the excluded one is cut off again | It ends the revoked exclusion and begins another |
+| The chunk was released after the end of the exclusion | The garbage entry answers, because it waits for the asking site |
+| A live file's periodic save has no retention, so even a short cut would hide it | Its release waits for every site |
+
 ## The price
 
-A returning site cannot read the files that were written elsewhere during its exclusion until it has caught up, even if `keep_versions` is so long that nothing was released. It used to show their intermediate versions.
-Lookups wait for 7 s, which covers about 500,000 records (computed). If the excluding site is cut off before its ending record has left it, those files stay unreadable there until it returns or is retired.
+- A version that was saved and then expired or purged within the exclusion is refused while it is current at the returning site. With the default `keep_versions` that takes a cut of over 24 hours.
+  Lookups wait for 7 s, which covers about 500,000 records (computed). An older version would break causality, and a newer one would too if it is a manifest.
+- A meta node's first lookup of any other version of the interval takes a round trip. If the site is cut off again before the end of the interval, the versions that it has not looked up give EIO at the lookup, where 846fced gave it at the read.
 
-A finer rule is possible, and not built: peers announce the latest birth of any chunk that was deleted, and later versions are shown at once. Dropped copies would defeat it, because they are deleted within seconds of a save.
+To hide the first price, readers would have to stay on the state before the deleted range. A database snapshot does not suffice, because the site's own saves continue and must be visible.
+It needs two states that both apply the site's own records, and a switch on every replica, which is most of [a catch-up in one step](catch-up.md#what-a-catch-up-in-one-step-needs). That was not built.
 
 ## Proof
 
