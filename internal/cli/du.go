@@ -17,6 +17,7 @@ func init() { registerCommand(newDiskUsageCommand) }
 type diskUsageReport struct {
 	fileUsage
 	Unprotected fileUsage       `json:"unprotected"`
+	Archived    fileUsage       `json:"archived"` // Only in the bucket.
 	Locations   []locationUsage `json:"locations"`
 	Snapshots   []snapshotUsage `json:"snapshots"`
 }
@@ -44,7 +45,7 @@ func runDiskUsage(command *cobra.Command, client siteClient, path string) error 
 	if err != nil {
 		return err
 	}
-	report := diskUsageReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetUnprotected()), []locationUsage{}, snapshots}
+	report := diskUsageReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetUnprotected()), newFileUsage(survey.GetArchived()), []locationUsage{}, snapshots}
 	for _, location := range slices.Sorted(maps.Keys(survey.GetLocations())) {
 		usage := survey.GetLocations()[location]
 		report.Locations = append(report.Locations, locationUsage{client.getLocationName(location), newFileUsage(usage.GetCurrent()), newFileUsage(usage.GetRetained())})
@@ -56,5 +57,8 @@ func runDiskUsage(command *cobra.Command, client siteClient, path string) error 
 		}
 		printSnapshotUsage(output, snapshots)
 		fmt.Fprintf(output, "\ntotal: %s\nunprotected: %s\n", report.fileUsage, report.Unprotected)
+		if report.Archived.Files > 0 {
+			fmt.Fprintf(output, "only in the bucket: %s\n", report.Archived)
+		}
 	})
 }

@@ -25,6 +25,27 @@ type planReport struct {
 	Locations    []locationChange `json:"locations"`
 	Links        []linkTransfer   `json:"links"`
 	Rules        []ruleChange     `json:"rules"`
+	KeptAtSites  *keptCopies      `json:"kept_at_sites,omitempty"`
+}
+
+// keptCopies are the files that the rules place only in the bucket, and of which a site keeps a copy nevertheless.
+type keptCopies struct {
+	fileUsage
+	Reason string `json:"reason"`
+}
+
+// newKeptCopies returns nil if survey has none.
+func newKeptCopies(survey *pb.Survey) *keptCopies {
+	if survey.GetArchiveBlocker() == "" {
+		return nil
+	}
+	return &keptCopies{newFileUsage(survey.GetUnarchivable()), survey.GetArchiveBlocker()}
+}
+
+func (k *keptCopies) printText(output io.Writer) {
+	if k != nil {
+		fmt.Fprintf(output, "kept at a site:\t%s: %s\n", k.fileUsage, console.EscapeText(k.Reason))
+	}
 }
 
 type ruleChange struct {
@@ -55,7 +76,7 @@ func runPolicyPlan(command *cobra.Command, client siteClient) error {
 	if err != nil {
 		return err
 	}
-	report := planReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetMisaligned()), survey.GetOwnerChangeCount(), []locationChange{}, []linkTransfer{}, nil}
+	report := planReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetMisaligned()), survey.GetOwnerChangeCount(), []locationChange{}, []linkTransfer{}, nil, newKeptCopies(survey)}
 	report.Rules, err = listRuleChanges(command.Context(), client, source, survey)
 	if err != nil {
 		return err
@@ -127,6 +148,7 @@ func (r planReport) printText(output io.Writer) {
 		fmt.Fprintln(output)
 	}
 	fmt.Fprintf(output, "changed rules cover:\t%s\nto copy or drop:\t%s\ndirectories to change owner:\t%d\n", r.Scanned, r.Affected, r.OwnerChanges)
+	r.KeptAtSites.printText(output)
 	if r.Affected.Files == 0 {
 		return
 	}

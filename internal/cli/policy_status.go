@@ -20,6 +20,7 @@ type alignmentReport struct {
 	Total             fileUsage       `json:"total"`
 	Misaligned        fileUsage       `json:"misaligned"`
 	Unprotected       fileUsage       `json:"unprotected"`
+	KeptAtSites       *keptCopies     `json:"kept_at_sites,omitempty"`
 	OwnerChanges      uint64          `json:"owner_changes"`
 	Rules             []ruleAlignment `json:"rules"`
 	Sites             []siteAlignment `json:"sites"`
@@ -62,7 +63,7 @@ func runPolicyStatus(command *cobra.Command, client siteClient, root string) err
 	report := alignmentReport{
 		Revision: survey.GetPolicyRevision(), Aligned: len(survey.GetMisalignedPaths()) == 0, ResidencyEnforced: true,
 		Total: newFileUsage(survey.GetTotal()), Misaligned: newFileUsage(survey.GetMisaligned()), Unprotected: newFileUsage(survey.GetUnprotected()),
-		OwnerChanges: survey.GetOwnerChangeCount(), Rules: []ruleAlignment{},
+		OwnerChanges: survey.GetOwnerChangeCount(), Rules: []ruleAlignment{}, KeptAtSites: newKeptCopies(survey),
 	}
 	for _, rule := range survey.GetRules() {
 		report.Rules = append(report.Rules, ruleAlignment{rule.GetName(), newFileUsage(rule.GetMatched()), newFileUsage(rule.GetMisaligned())})
@@ -100,6 +101,7 @@ func (r *alignmentReport) addSite(name string, status *pb.SitePlacementStatus) {
 
 func (r *alignmentReport) printText(output io.Writer) {
 	fmt.Fprintf(output, "revision:\t%d\ntotal:\t%s\nmisaligned:\t%s\nunprotected:\t%s\nowner changes:\t%d\n", r.Revision, r.Total, r.Misaligned, r.Unprotected, r.OwnerChanges)
+	r.KeptAtSites.printText(output)
 	fmt.Fprintln(output, "\nRULE\tMATCHED\tMISALIGNED")
 	for _, rule := range r.Rules {
 		fmt.Fprintf(output, "%s\t%s\t%s\n", console.EscapeText(rule.Name), rule.Matched, rule.Misaligned)

@@ -160,6 +160,9 @@ func (w *alignmentWaiter) listPendingAudits(ctx context.Context, survey *pb.Surv
 	for location := range survey.GetLocations() {
 		holders = holders.With(core.Location(location))
 	}
+	if survey.GetArchived().GetFileCount() > 0 { // Every site audits a share of those.
+		holders = core.AllLocations
+	}
 	if holders == 0 {
 		return nil, nil
 	}

@@ -3,6 +3,9 @@ package config
 import (
 	"fmt"
 	"os"
+	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
 )
@@ -16,6 +19,38 @@ type Bucket struct {
 	// MutualTLS means that the server has the cluster's certificate "bucket" and
 	// requires client certificates. Otherwise the system's roots verify it.
 	MutualTLS bool `yaml:"mutual_tls,omitempty"`
+	// Redundancy is RedundancyMultiSite if the service itself survives the loss of a site. A rule can then make it a
+	// file's only location, which frees the sites' disks. It is off by default because shotfs cannot check the claim, and
+	// those files are unreadable during an outage of the bucket. See journal/archive.md.
+	Redundancy string `yaml:"redundancy,omitempty"`
+	// StorageClass is that of chunks. Empty leaves it to the service.
+	StorageClass string `yaml:"storage_class,omitempty"`
+}
+
+// The values of Bucket.Redundancy. Empty means RedundancySingleSite.
+const (
+	RedundancySingleSite = "single_site"
+	RedundancyMultiSite  = "multi_site"
+)
+
+var (
+	// Other services define classes of their own, so no list of the valid ones exists. An upload's read-back finds the rest of these.
+	classesThatNeedRestore = []string{"GLACIER", "DEEP_ARCHIVE"}
+	singleSiteClasses      = []string{"ONEZONE_IA", "EXPRESS_ONEZONE", "REDUCED_REDUNDANCY", "OUTPOSTS", "SNOW"}
+	storageClassPattern    = regexp.MustCompile(`^[A-Z0-9_.-]{0,64}$`)
+)
+
+// IsMultiSite reports whether the bucket, which may be nil, has RedundancyMultiSite.
+func (b *Bucket) IsMultiSite() bool { return b != nil && b.Redundancy == RedundancyMultiSite }
+
+func (n *normalizer) normalizeBucketStorage(bucket *Bucket, path Path) {
+	bucket.Redundancy, bucket.StorageClass = strings.ToLower(bucket.Redundancy), strings.ToUpper(bucket.StorageClass)
+	n.requiref(slices.Contains([]string{"", RedundancySingleSite, RedundancyMultiSite}, bucket.Redundancy), path.Append("redundancy"),
+		"redundancy is %q, expected %s or %s", bucket.Redundancy, RedundancySingleSite, RedundancyMultiSite)
+	class, classPath := bucket.StorageClass, path.Append("storage_class")
+	n.requiref(storageClassPattern.MatchString(class), classPath, "storage_class is %q, expected a name such as STANDARD_IA", class)
+	n.requiref(!slices.Contains(classesThatNeedRestore, class), classPath, "storage_class %s cannot be read without a restore; use one such as GLACIER_IR", class)
+	n.requiref(!bucket.IsMultiSite() || !slices.Contains(singleSiteClasses, class), classPath, "storage_class %s is too little for redundancy %s", class, RedundancyMultiSite)
 }
 
 // BucketCredentials is the content of Bucket.CredentialsFile.

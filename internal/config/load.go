@@ -197,6 +197,7 @@ func (n *normalizer) normalizeBucket(bucket *Bucket, path Path) {
 	n.requiref(bucket.Name != "", path, "bucket needs a name")
 	n.requiref(bucket.CredentialsFile != "", path, "bucket needs a credentials_file")
 	bucket.CredentialsFile = n.resolvePath(bucket.CredentialsFile)
+	n.normalizeBucketStorage(bucket, path)
 	if valid { // An AWS endpoint that names a region accepts no other.
 		bucket.Region = cmp.Or(s3utils.GetRegionFromURL(*endpoint), bucket.Region, DefaultRegion)
 	}

@@ -62,7 +62,7 @@ func (s *save) confirmChunks(ctx context.Context, chunks []*pb.Chunk, verify boo
 	descriptions := make([]*pb.Chunk, len(chunks))
 	for index, chunk := range chunks {
 		holders := core.GetLocations(chunk) & candidates
-		if !s.isProtected(holders) {
+		if !s.isProtected(chunk, holders) {
 			holders = 0 // No answer could protect the chunk.
 		}
 		descriptions[index] = volumeclient.DescribeChunk(chunk, holders)
@@ -93,7 +93,7 @@ func (s *save) addCorruptChunks(ctx context.Context, chunks []*pb.Chunk, unprote
 		return err
 	}
 	for index, chunk := range chunks {
-		if s.isProtected(intact[index]) {
+		if s.isProtected(chunk, intact[index]) {
 			s.store.markIntact(chunk)
 			s.store.client.verifications.Add(core.ChunkID(chunk.GetId()), time.Now())
 		} else {
@@ -123,7 +123,11 @@ func (s *save) verifyAllChunks(ctx context.Context, chunks []*pb.Chunk, intact [
 			startTime := time.Now()
 			results, err := s.confirmChunks(callContext, chunks[first:end], true)
 			copy(intact[first:end], results)
-			if s.store.getStalledLocations() == 0 || slices.ContainsFunc(results, s.isProtected) { // A holder's timeout is no progress.
+			hasProgress := s.store.getStalledLocations() == 0 // A holder's timeout is no progress.
+			for index, locations := range results {
+				hasProgress = hasProgress || s.isProtected(chunks[first+index], locations)
+			}
+			if hasProgress {
 				s.store.RecordProgress()
 			}
 			if time.Since(startTime) < s.store.client.getSaveTimeout(chunkTimeoutMargin)/promptCallDivisor {

@@ -109,10 +109,10 @@ func (s *save) uploadContent(ctx context.Context, lease core.LeaseID) (*pb.Versi
 	return s.content.BuildVersion(ctx, target)
 }
 
-// isProtected reports whether copies at locations meet the file's durability.
-func (s *save) isProtected(locations core.LocationSet) bool {
+// isProtected reports whether the copies of chunk at locations meet the file's durability.
+func (s *save) isProtected(chunk *pb.Chunk, locations core.LocationSet) bool {
 	locations &= s.store.observed.objective.Allowed
-	return locations.SurvivesSiteLoss() || locations.Len() >= s.getRequiredLocationCount()
+	return survivesSiteLoss(chunk, locations) || locations.Len() >= s.getRequiredLocationCount()
 }
 
 func (s *save) getRequiredLocationCount() int {
@@ -127,7 +127,7 @@ func (s *save) findUnprotectedChunks(ctx context.Context, chunks []*pb.Chunk) (m
 	confirmed, err := s.confirmChunks(ctx, chunks, false)
 	unprotected := map[string]bool{}
 	for index, locations := range confirmed {
-		if !s.isProtected(locations) {
+		if !s.isProtected(chunks[index], locations) {
 			unprotected[string(chunks[index].GetId())] = true
 		}
 	}

@@ -100,8 +100,14 @@ func (u *durabilityUpgrade) walkDirectory(ctx context.Context, directory core.In
 	return nil
 }
 
+// hasSingleLocation is false for an archived chunk: a bucket may hold an only copy because it spans several sites.
 func hasSingleLocation(chunk *pb.Chunk) bool {
-	return !core.GetLocations(chunk).SurvivesSiteLoss()
+	return !survivesSiteLoss(chunk, core.GetLocations(chunk))
+}
+
+// survivesSiteLoss reports whether the copies of chunk at locations do.
+func survivesSiteLoss(chunk *pb.Chunk, locations core.LocationSet) bool {
+	return locations.SurvivesSiteLoss() || chunk.GetArchived() && locations.Contains(core.LocationBucket)
 }
 
 // upgradeFile commits the same content with the durability of destinationPath, if it has less.
@@ -186,7 +192,7 @@ func (s *save) protectCurrentVersion(ctx context.Context) error {
 	}
 	getReachable := sync.OnceValue(func() core.LocationSet { return c.volumes.GetReachableLocations(ctx) })
 	suspects := slices.DeleteFunc(slices.Clone(entry.Inode.GetVersion().GetChunks()), func(chunk *pb.Chunk) bool {
-		return isInline(chunk) || (core.GetLocations(chunk) & getReachable()).SurvivesSiteLoss()
+		return isInline(chunk) || survivesSiteLoss(chunk, core.GetLocations(chunk)&getReachable())
 	})
 	unprotected, err := s.findUnprotectedChunks(ctx, suspects)
 	if err != nil {

@@ -78,6 +78,11 @@ type Objective struct {
 	Rules []string
 }
 
+// IsBucketOnly reports whether the rules want no instance at any site. That also takes a bucket that is multi_site.
+func (o Objective) IsBucketOnly() bool {
+	return o.EvictOrigin && o.PlaceOn == core.NewLocationSet(core.LocationBucket)
+}
+
 // Rule is one entry of a policy. It is immutable once parsed.
 type Rule struct {
 	Name string
@@ -219,12 +224,20 @@ func (r *Rule) HasResidency() bool { return r.allowed != core.AllLocations }
 // HasDurability reports whether the rule has a durability key.
 func (r *Rule) HasDurability() bool { return r.siteDurability.isSet }
 
+// AffectsArchive reports whether the rule has one of the keys that Objective.IsBucketOnly requires.
+func (r *Rule) AffectsArchive() bool { return r.evictOrigin.isSet || r.placeOn != 0 }
+
 // HasLive reports whether the rule has a live key.
 func (r *Rule) HasLive() bool { return r.live.isSet }
 
 // Excludes reports whether any residency rule forbids location.
 func (p *Policy) Excludes(location core.Location) bool {
 	return slices.ContainsFunc(p.Rules(), func(rule *Rule) bool { return !rule.allowed.Contains(location) })
+}
+
+// CanArchive reports whether a rule places files on the bucket and nowhere else.
+func (p *Policy) CanArchive() bool {
+	return slices.ContainsFunc(p.Rules(), func(rule *Rule) bool { return rule.placeOn == core.NewLocationSet(core.LocationBucket) })
 }
 
 func (r *Rule) applyTo(objective *Objective) {

@@ -265,10 +265,17 @@ func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, request *pb.C
 	if request.GetChecksumInBucket() {
 		return s.verifyObject(ctx, chunk, classDemand) // A save waits.
 	}
-	if err := s.network.bucket.CheckChunk(ctx, chunk); err != nil || !request.GetVerify() {
+	if request.GetVerify() {
+		// A verification permits the drop of other copies, and the owner of a foreign bucket would delete this one.
+		if err := s.admitBucket(ctx); err != nil {
+			return err
+		}
+		return s.verifyObject(ctx, chunk, classRepair)
+	}
+	if err := s.network.bucket.CheckChunk(ctx, chunk); err != nil || !chunk.GetArchived() {
 		return err
 	}
-	return s.verifyObject(ctx, chunk, classRepair)
+	return s.network.bucket.CheckStoredChecksum(ctx, chunk)
 }
 
 // verifyObject downloads the bucket's copy of chunk and checks its checksums.

@@ -138,6 +138,7 @@ func (v *View) listChunkExtents(node *inode, chunkID []byte) []extent {
 func (v *View) exportChunk(stored *pb.Chunk) *pb.Chunk {
 	chunk := copyChunk(stored, stored.GetOffset())
 	chunk.Locations &= uint64(v.getActiveLocations())
+	chunk.Archived = isArchived(core.GetLocations(stored))
 	return chunk
 }
 
@@ -163,7 +164,7 @@ func (n *inode) countExtent(e extent, sign int) {
 	if isInline(e.Chunk) {
 		n.InlineSize += uint64(sign * int(e.Chunk.Length))
 	}
-	if !core.GetLocations(e.Chunk).SurvivesSiteLoss() {
+	if !isProtected(core.GetLocations(e.Chunk)) {
 		n.UnprotectedExtentCount += uint32(sign)
 	}
 }

@@ -89,6 +89,10 @@ func (p *planner) planDropLocations(request *pb.DropLocations) error {
 		if node == nil || !p.isOwned(node) {
 			continue
 		}
+		if change.Archives {
+			p.planArchival(node, change, droppedIDs)
+			continue
+		}
 		confirmed := core.LocationSet(change.ConfirmedLocations).Without(location) & p.getActiveLocations()
 		dropped := p.filterLocationChange(node, change, func(chunk *pb.Chunk) bool {
 			locations := core.GetLocations(chunk)

@@ -22,6 +22,8 @@ const (
 	counterRetainedBytes           // All other chunks.
 	counterUnprotectedFiles        // Files with a chunk in one failure domain.
 	counterUnprotectedBytes
+	counterArchivedFiles // Files with a chunk that only the bucket holds, which is not unprotected.
+	counterArchivedBytes
 	// counterLinkBalance is zero if no hard-linked file has names both inside and outside the tree. Each name adds
 	// getLinkWeight, and the file subtracts the weights of all its names where it is charged. It wraps around.
 	counterLinkBalance
@@ -135,7 +137,10 @@ func (s *totals) addInode(node *inode, content *contentUsage) {
 		}
 		(*s)[counterCurrentBytes] += group.currentBytes
 		(*s)[counterRetainedBytes] += group.retainedBytes
-		if !group.locations.SurvivesSiteLoss() {
+		if isArchived(group.locations) {
+			(*s)[counterArchivedFiles]++ // No two groups have the same locations.
+			(*s)[counterArchivedBytes] += group.currentBytes + group.retainedBytes
+		} else if !group.locations.SurvivesSiteLoss() {
 			unprotectedBytes += group.currentBytes + group.retainedBytes
 		}
 		s.addAtLocations(group.locations, &currentLocations, locationCurrentFiles, locationCurrentBytes, group.currentBytes)
@@ -175,11 +180,11 @@ func (s totals) getFileUsage(fileCounter, byteCounter int) *pb.FileUsage {
 	return &pb.FileUsage{FileCount: uint64(s.getCounter(fileCounter)), ByteCount: uint64(s.getCounter(byteCounter))}
 }
 
-// exportSurvey returns the fields Total and Unprotected, and Current and Retained of each location.
+// exportSurvey returns the fields Total, Unprotected and Archived, and Current and Retained of each location.
 func (s totals) exportSurvey() *pb.Survey {
 	survey := &pb.Survey{
 		Total: s.getFileUsage(counterFiles, counterFileSizes), Unprotected: s.getFileUsage(counterUnprotectedFiles, counterUnprotectedBytes),
-		Locations: map[uint32]*pb.LocationUsage{},
+		Archived: s.getFileUsage(counterArchivedFiles, counterArchivedBytes), Locations: map[uint32]*pb.LocationUsage{},
 	}
 	for location := range core.AllLocations.All() {
 		if first := getLocationCounter(location); s.getCounter(first+locationCurrentFiles)+s.getCounter(first+locationRetainedFiles) > 0 {

@@ -147,7 +147,8 @@ func (p *versionPlan) resolveChunk(requested *pb.Chunk, offset uint64) (*pb.Chun
 // countChunk checks the durability of a chunk of the next version, and adds it to inlineSize.
 func (p *versionPlan) countChunk(chunk *pb.Chunk) error {
 	locations := core.GetLocations(chunk) & p.getActiveLocations()
-	if locations == 0 || (!locations.SurvivesSiteLoss() && !p.objective.SiteDurability && !p.deferSecondCopy(chunk)) {
+	isSufficient := locations.SurvivesSiteLoss() || !chunk.New && isArchived(core.GetLocations(chunk))
+	if locations == 0 || (!isSufficient && !p.objective.SiteDurability && !p.deferSecondCopy(chunk)) {
 		return core.Errorf(core.KindUnprotected, "the chunk at offset %d of %q is in %d failure domains, too few for its path", chunk.Offset, p.node.Name, locations.Len())
 	}
 	if isInline(chunk) {

@@ -73,6 +73,9 @@ func (r *reconciler) listAuditedCopies(task *pb.PlacementTask, files ...*file) (
 			if includesBucket && topology.chooseUploader(f, plan) == topology.self {
 				locations |= bucketSet
 			}
+			if plan.isBucketOnly { // Until the chunk is archived, its other copies protect it.
+				plan.desired |= plan.held
+			}
 			locations &= plan.getKept()
 			if locations != 0 {
 				copies = append(copies, listedCopies{f, plan, locations})
@@ -85,6 +88,7 @@ func (r *reconciler) listAuditedCopies(task *pb.PlacementTask, files ...*file) (
 // auditFiles replaces those of listAuditedCopies that are lost.
 func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, files []*file) error {
 	copies, includesBucket := r.listAuditedCopies(task, files...)
+	r.offerDeletedFiles(files)
 	var objects []listedCopies
 	if task.GetVerifyBucket() && !task.GetVerify() {
 		objects = extractEssentialObjects(task, copies)
@@ -181,7 +185,11 @@ func replaceCopy(ctx context.Context, volumes volumeClient, lost listedCopies, t
 	if target == core.LocationBucket {
 		chunk.Locations, chunk.Generation = uint64(lost.plan.held&^bucketSet), chunk.GetBucketGeneration()
 	}
-	return volumes.Replicate(ctx, chunk, lost.file.objective.Allowed, target, pb.TrafficClass_TRAFFIC_CLASS_REPAIR)
+	err := volumes.Replicate(ctx, chunk, lost.file.objective.Allowed, target, pb.TrafficClass_TRAFFIC_CLASS_REPAIR)
+	if err != nil && ctx.Err() == nil && lost.plan.chunk.GetArchived() { // It may still have been in a cache.
+		return core.Errorf(core.KindCorrupt, "%w of the chunk at offset %d: %w", errObjectLost, lost.plan.chunk.GetOffset(), err)
+	}
+	return err
 }
 
 // recordAuditOutcome is recordOutcome for an audit.

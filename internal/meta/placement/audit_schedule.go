@@ -100,15 +100,16 @@ func (r *reconciler) schedulePeriodicAudit(volumes []volumeclient.NodeStatus) {
 	}
 	task := includeDeleted(newTreeTask(core.RootInode, nil))
 	task.CheckBucket, task.VerifyBucket = true, auditTime != 0 // A start on new meta disks downloads nothing.
-	task.SampleBitCount, task.SampleIndex = getSampleBitCount(volumes), uint32(now/int64(r.options.Endpoint.Config().AuditInterval))
+	task.SampleBitCount, task.SampleIndex = getSampleBitCount(volumes, r.countArchivedBytes()), uint32(now/int64(r.options.Endpoint.Config().AuditInterval))
 	r.store.scheduleTask(tablePeriodicAudit, roundDueTime(now+int64(auditDelay), now), task)
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.AuditTime = now })
 }
 
 // getSampleBitCount returns the pb.PlacementTask.SampleBitCount under which a site downloads at most maxAuditDownloadSize.
 // A site audits the objects of chunks that it holds, so its stored bytes bound theirs, unless their holder is lost.
-func getSampleBitCount(volumes []volumeclient.NodeStatus) uint32 {
-	var storedBytes uint64
+// It also audits a share of the archived ones, which a residency rule can make all of archivedBytes.
+func getSampleBitCount(volumes []volumeclient.NodeStatus, archivedBytes uint64) uint32 {
+	storedBytes := archivedBytes
 	for _, volume := range volumes {
 		storedBytes += volume.Status.GetStoredBytes()
 	}

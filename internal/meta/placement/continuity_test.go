@@ -146,7 +146,7 @@ func TestResidencyNeedsASweepOfTheWholeStoreOnlyAfterAPossibleMissedDeletion(t *
 
 func TestSuccessiveAuditsSampleEachObjectOnce(t *testing.T) {
 	getBitCount := func(storedBytes uint64) uint32 {
-		return getSampleBitCount([]volumeclient.NodeStatus{{Status: &pb.VolumeStatus{StoredBytes: storedBytes}}, {}})
+		return getSampleBitCount([]volumeclient.NodeStatus{{Status: &pb.VolumeStatus{StoredBytes: storedBytes / 2}}, {}}, storedBytes-storedBytes/2)
 	}
 	require.Zero(t, getBitCount(maxAuditDownloadSize-1))
 	require.LessOrEqual(t, uint64(2e15)>>getBitCount(2e15), uint64(maxAuditDownloadSize))

@@ -28,7 +28,7 @@ func (e *executor) verifyCopies(ctx context.Context, bucketReader core.Location,
 	return err
 }
 
-// verifyDrops returns the drops of w for which two remaining locations have read an intact copy, and an
+// verifyDrops returns the drops of w for which two remaining locations, or a sufficient bucket, have read an intact copy, and an
 // error if there are others. Volumes repair the corruption that they find; this replaces the bucket's objects.
 func (e *executor) verifyDrops(ctx context.Context, w work) (verified []chunkAction, err error) {
 	requests := make([]*verificationRequest, len(w.drops))
@@ -44,10 +44,10 @@ func (e *executor) verifyDrops(ctx context.Context, w work) (verified []chunkAct
 		if (action.getKept() &^ intact).Contains(core.LocationBucket) && replacementErr == nil {
 			replacementErr = replaceCopy(ctx, e.volumes, listedCopies{w.file, action.chunkPlan, bucketSet}, core.LocationBucket, w.bucketReader)
 		}
-		if action.desired &= intact; intact.SurvivesSiteLoss() {
+		if action.desired &= intact; action.isSufficient(intact) {
 			verified = append(verified, action)
 		} else {
-			err = errUnconfirmed
+			err = action.explainRefusal()
 		}
 	}
 	return verified, cmp.Or(err, replacementErr)
@@ -59,6 +59,14 @@ type dropRequest struct {
 }
 
 var errUnconfirmed = core.Errorf(core.KindUnprotected, "a surplus copy is kept because fewer than %d other locations confirmed theirs", core.FailureDomainCount)
+
+// explainRefusal returns the error of a drop that is not confirmed.
+func (p chunkPlan) explainRefusal() error {
+	if p.isBucketOnly {
+		return errUnverified
+	}
+	return errUnconfirmed
+}
 
 // dropConfirmedCopies drops each surplus copy whose chunk two of the remaining
 // locations confirm now. verifyDrops may have taken minutes, and a copy
@@ -81,10 +89,10 @@ func (e *executor) dropConfirmedCopies(ctx context.Context, pace *pacer, request
 	for _, request := range requests {
 		var fileChanges []*pb.LocationChange
 		for index, action := range request.drops {
-			if confirmed := confirmations[index]; confirmed.SurvivesSiteLoss() {
+			if confirmed := confirmations[index]; action.isSufficient(confirmed) {
 				fileChanges = appendChange(fileChanges, request.file, action, confirmed)
 			} else {
-				request.err = errUnconfirmed
+				request.err = action.explainRefusal()
 			}
 		}
 		changes, confirmations = append(changes, fileChanges...), confirmations[len(request.drops):]

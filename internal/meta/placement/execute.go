@@ -134,12 +134,13 @@ func (e *executor) isSuperseded(f *file, chunkIndex int) bool {
 
 // appendChange adds the chunk of action to the change with the same location and confirmed locations.
 func appendChange(changes []*pb.LocationChange, f *file, action chunkAction, confirmed core.LocationSet) []*pb.LocationChange {
+	archives := action.isBucketOnly && confirmed != 0
 	index := slices.IndexFunc(changes, func(change *pb.LocationChange) bool {
-		return change.GetLocation() == uint32(action.location) && change.GetConfirmedLocations() == uint64(confirmed)
+		return change.GetLocation() == uint32(action.location) && change.GetConfirmedLocations() == uint64(confirmed) && change.GetArchives() == archives
 	})
 	if index < 0 {
 		index = len(changes)
-		changes = append(changes, &pb.LocationChange{Inode: f.inode.GetId(), Location: uint32(action.location), ConfirmedLocations: uint64(confirmed)})
+		changes = append(changes, &pb.LocationChange{Inode: f.inode.GetId(), Location: uint32(action.location), ConfirmedLocations: uint64(confirmed), Archives: archives})
 	}
 	changes[index].Chunks = append(changes[index].Chunks, &pb.ChunkStamp{Id: action.chunk.GetId(), Generation: action.chunk.GetGeneration()})
 	return changes

@@ -127,8 +127,10 @@ func (c *changeFeed) schedulePolicyScan(next *pb.PolicyEffect) error {
 		return err
 	}
 	if changed := policy.Diff(previousRules, nextRules); len(changed.Rules()) > 0 {
-		task := newTreeTask(core.RootInode, changed.EncodePatterns())
-		if slices.ContainsFunc(changed.Rules(), func(rule *policy.Rule) bool { return rule.HasResidency() || rule.HasDurability() }) {
+		task, canArchive := newTreeTask(core.RootInode, changed.EncodePatterns()), previousRules.CanArchive() || nextRules.CanArchive()
+		if slices.ContainsFunc(changed.Rules(), func(rule *policy.Rule) bool {
+			return rule.HasResidency() || rule.HasDurability() || canArchive && rule.AffectsArchive()
+		}) {
 			includeDeleted(task)
 		}
 		c.store.scheduleTask(tablePolicy, 0, task)

@@ -60,6 +60,20 @@ type chunkPlan struct {
 	desired   core.LocationSet
 	// droppable are the surplus locations that no longer have to wait for a missing one.
 	droppable core.LocationSet
+	// isBucketOnly means that desired is the bucket alone, and that it protects the chunk.
+	isBucketOnly bool
+	// isArchivalBlocked means that it would be, but for topology.archiveBlocker. Meanwhile the chunk is kept in two locations.
+	isArchivalBlocked bool
+}
+
+// isAligned is false for a chunk that has the bucket alone because its sites were retired, until that copy has been verified.
+func (p chunkPlan) isAligned() bool {
+	return p.held == p.desired && !p.isArchivalBlocked && (!p.isBucketOnly || p.chunk.GetArchived())
+}
+
+// isSufficient reports whether the chunk may be left with the locations kept.
+func (p chunkPlan) isSufficient(kept core.LocationSet) bool {
+	return kept.SurvivesSiteLoss() || p.isBucketOnly && kept.Contains(core.LocationBucket)
 }
 
 func (p chunkPlan) getMissing() core.LocationSet { return p.desired &^ p.held }
@@ -89,6 +103,9 @@ func (t topology) planChunks(f *file) iter.Seq[chunkPlan] {
 func (t topology) planChunk(f *file, chunk *pb.Chunk, isCurrent bool) chunkPlan {
 	held := core.GetLocations(chunk) & (t.existing | inlineSet)
 	allowed := f.objective.Allowed & (t.existing | inlineSet)
+	if t.isBucketSufficient(f, chunk, isCurrent) {
+		return chunkPlan{chunk: chunk, isCurrent: isCurrent, held: held, desired: bucketSet, isBucketOnly: true}
+	}
 
 	// A superseded version is never pre-synced. It keeps the copies that it has until it expires.
 	desired, evicted := held&allowed&^(t.transit&^f.objective.PlaceOn), core.LocationSet(0)
@@ -116,6 +133,7 @@ func (t topology) planChunk(f *file, chunk *pb.Chunk, isCurrent bool) chunkPlan 
 	}
 
 	plan := chunkPlan{chunk: chunk, isCurrent: isCurrent, held: held, desired: desired}
+	plan.isArchivalBlocked = t.isBucketMultiSite && t.archiveBlocker != nil && f.objective.IsBucketOnly()
 	switch {
 	case !(held & desired & (t.counting | inlineSet)).SurvivesSiteLoss():
 	case plan.getMissing()&t.counting&^t.full == 0:
@@ -178,5 +196,6 @@ func (t topology) getLocalTargets(f *file, plan chunkPlan) core.LocationSet {
 
 // isProtected reports whether the chunk survives the loss of another location.
 func (t topology) isProtected(plan chunkPlan) bool {
-	return (plan.held & (t.counting | inlineSet)).SurvivesSiteLoss()
+	counted := plan.held & (t.counting | inlineSet)
+	return counted.SurvivesSiteLoss() || counted == bucketSet && t.isBucketMultiSite && plan.chunk.GetArchived()
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -60,9 +61,26 @@ func (s *problemSet) setProblem(f *file, source problemSource, err error) {
 	if s.problems == nil {
 		s.problems = map[problemKey]error{}
 	}
-	if len(s.problems) < maxListedCount {
+	// A loss also stops the archive, so other problems must not displace the first.
+	if len(s.problems) < maxListedCount || errors.Is(err, errObjectLost) && !s.containsLoss() {
 		s.problems[key] = err
 	}
+}
+
+// hasLostObject reports whether a problem is the loss of an archived chunk.
+func (s *problemSet) hasLostObject() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.containsLoss()
+}
+
+func (s *problemSet) containsLoss() bool {
+	for _, err := range s.problems {
+		if errors.Is(err, errObjectLost) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *problemSet) getReason(inode uint64) string {

@@ -35,6 +35,9 @@ type siteState struct {
 	locations  core.LocationSet
 	nodeStates map[string]pb.NodeState
 	vector     core.Vector
+
+	clusterVersion core.ClusterVersion
+	isOffline      bool
 }
 
 // readState fails with errNotRunning while the site's namespace is absent or may be outdated.
@@ -48,6 +51,7 @@ func (s *Service) readState() (*siteState, error) {
 		}
 		return &siteState{
 			document: state.GetPolicy(), policy: rules, sites: state.GetSites(), nodeStates: state.GetNodeStates(), vector: status.Vector,
+			clusterVersion: state.GetClusterVersion(), isOffline: state.GetOffline(),
 			locations: policy.GetAvailableLocations(state.GetSites(), s.options.Endpoint.Config().Bucket != nil),
 		}, nil
 	})

@@ -43,9 +43,10 @@ type reconciler struct {
 
 	topology atomic.Pointer[topology]
 	// Each of these is a core.LocationSet.
-	fullPeers, reservedPeers atomic.Uint64
-	secondsUntilFull         atomic.Uint64
-	silenceStartTime         atomic.Pointer[time.Time] // Nil unless storageIdentity.hasNewSilence.
+	fullPeers, reservedPeers, multiSitePeers, lossPeers atomic.Uint64
+
+	secondsUntilFull atomic.Uint64
+	silenceStartTime atomic.Pointer[time.Time] // Nil unless storageIdentity.hasNewSilence.
 
 	// These make every task of tableRetry and of tableAudit due at once.
 	isRetryDue, isAuditRetryDue atomic.Bool
@@ -92,7 +93,10 @@ func loadReconciler(service *Service, volumes volumeClient) (*reconciler, error)
 	if r.pins, err = loadPinSet(service, r.store); err != nil {
 		return nil, err
 	}
-	r.topology.Store(newTopology(r.site.Location(), state.locations, checkpoint.GetTopology()))
+	r.multiSitePeers.Store(checkpoint.GetMultiSitePeers())
+	initial := newTopology(r.site.Location(), state.locations, checkpoint.GetTopology())
+	r.setArchiveState(initial, state)
+	r.topology.Store(initial)
 	r.fullPeers.Store(uint64(r.getTopology().full.Without(r.site.Location())))
 	r.reservedPeers.Store(uint64(r.getTopology().reserved.Without(r.site.Location())))
 	r.endBackoffs()
@@ -106,7 +110,7 @@ func (r *reconciler) runLoops(ctx context.Context) error {
 	r.executor = startExecutor(ctx, &r.group, r.Service, r.volumes)
 	garbage := collector.New(collector.Options{Endpoint: r.options.Endpoint, View: r.options.View, Submit: r.options.Submit, Volumes: r.volumes})
 	for _, runLoop := range []func(context.Context) error{
-		r.store.runFlushes, r.followChanges, r.watchTopology, r.watchPeerCapacity, r.renewPins, r.enforceResidency, r.runSurveys, garbage.Run,
+		r.store.runFlushes, r.followChanges, r.watchTopology, r.watchPeers, r.renewPins, r.enforceResidency, r.runSurveys, garbage.Run,
 	} {
 		r.group.Go(func() { cancel(runLoop(ctx)) })
 	}

@@ -32,6 +32,7 @@ func newSurveyBuilder(topology topology, ruleNames []string, revision uint64) *s
 	b := &surveyBuilder{topology: topology, isAdded: map[uint64]bool{}, ruleByName: map[string]*pb.RuleAlignment{}, survey: &pb.Survey{
 		PolicyRevision: revision, Locations: map[uint32]*pb.LocationUsage{},
 		Total: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}, Unprotected: &pb.FileUsage{}, SiteDurability: &pb.FileUsage{},
+		Archived: &pb.FileUsage{}, Unarchivable: &pb.FileUsage{},
 	}}
 	for _, name := range ruleNames {
 		alignment := &pb.RuleAlignment{Name: name, Matched: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}}
@@ -59,7 +60,7 @@ func (b *surveyBuilder) addFile(f *file) {
 	b.counted = b.counted[:0]
 	isAligned := true
 	for plan := range b.topology.planChunks(f) {
-		isAligned = isAligned && plan.held == plan.desired
+		isAligned = isAligned && plan.isAligned()
 		b.addChunk(f, plan)
 	}
 	size := f.current.GetSize()
@@ -84,6 +85,12 @@ func (b *surveyBuilder) addFile(f *file) {
 
 func (b *surveyBuilder) addChunk(f *file, plan chunkPlan) {
 	length := uint64(plan.chunk.GetLength())
+	if plan.chunk.GetArchived() {
+		b.addBytes(b.survey.Archived, length)
+	} else if blocker := b.topology.archiveBlocker; blocker != nil && f.objective.IsBucketOnly() {
+		b.addBytes(b.survey.Unarchivable, length)
+		b.survey.ArchiveBlocker = blocker.Error()
+	}
 	if !b.topology.isProtected(plan) {
 		b.addBytes(b.survey.Unprotected, length)
 		if f.objective.SiteDurability {

@@ -17,7 +17,9 @@ import (
 const (
 	topologyPollInterval = 500 * time.Millisecond
 	capacityPollInterval = 10 * time.Second
-	statusTimeout        = 3 * time.Second
+	// declarationPollInterval replaces capacityPollInterval for the sites that listSitesWithoutDeclaration returns.
+	declarationPollInterval = time.Second
+	statusTimeout           = 3 * time.Second
 
 	// Placement leaves 1/reserveDivisor of each volume, at most maxReserve bytes, for saves.
 	reserveDivisor = 50
@@ -35,6 +37,9 @@ type topology struct {
 	full      core.LocationSet
 	reserved  core.LocationSet // See isInSaveReserve.
 	transit   core.LocationSet // They keep a copy only until another location has it.
+	// isBucketMultiSite lets the bucket hold a chunk's only copy. Unless archiveBlocker is nil, no further chunk is archived.
+	isBucketMultiSite bool
+	archiveBlocker    error
 }
 
 // newTopology returns the view with which a leader starts, before it has polled anything.
@@ -92,12 +97,14 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 			next.reserved = next.reserved.With(next.self)
 		}
 		r.secondsUntilFull.Store(growth.addSample(time.Now(), volumes))
+		r.setArchiveState(&next, state)
 		r.setTopology(next)
 		if err := audits.scheduleDueAudits(volumes); err != nil {
 			return err
 		}
 		volumeCount := countAnsweringVolumes(volumes)
-		if next.reachable&^previous.reachable != 0 || storing&^previousStoring != 0 || volumeCount > previousVolumeCount {
+		isArchiveUnblocked := previous.archiveBlocker != nil && next.archiveBlocker == nil
+		if isArchiveUnblocked || next.reachable&^previous.reachable != 0 || storing&^previousStoring != 0 || volumeCount > previousVolumeCount {
 			if err := r.retryProblems(); err != nil {
 				return err
 			}
@@ -190,7 +197,7 @@ func isSiteFull(volumes []volumeclient.NodeStatus, wasFull bool) bool {
 func (r *reconciler) setTopology(next topology) {
 	r.topology.Store(&next)
 	encoded := &pb.PlacementTopology{Existing: uint64(next.existing), Lost: uint64(next.existing &^ next.counting), Full: uint64(next.full), Transit: uint64(next.transit)}
-	encoded.Reserved = uint64(next.getUnusableForRepair())
+	encoded.Reserved, encoded.MultiSiteBucket = uint64(next.getUnusableForRepair()), next.isBucketMultiSite
 	var isChanged bool
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { isChanged = !proto.Equal(checkpoint.GetTopology(), encoded) })
 	if isChanged {
@@ -200,10 +207,17 @@ func (r *reconciler) setTopology(next topology) {
 	}
 }
 
-// watchPeerCapacity learns which other sites are full, so that padding avoids them.
-func (r *reconciler) watchPeerCapacity(ctx context.Context) error {
-	for core.SleepUntilTick(ctx, capacityPollInterval) == nil {
-		statuses := r.queryPeers(ctx, core.AllLocations, "")
+// watchPeers learns which other sites are full, so that padding avoids them, and what they say of the bucket.
+func (r *reconciler) watchPeers(ctx context.Context) error {
+	for tickCount := 1; core.SleepUntilTick(ctx, declarationPollInterval) == nil; tickCount++ {
+		sites := r.listSitesWithoutDeclaration()
+		if tickCount%int(capacityPollInterval/declarationPollInterval) == 0 {
+			sites = core.AllLocations
+		} else if sites == 0 {
+			continue
+		}
+		statuses := r.queryPeers(ctx, sites, "")
+		r.updateArchivePeers(statuses)
 		updatePeerSet(&r.fullPeers, statuses, (*pb.SitePlacementStatus).GetFull)
 		updatePeerSet(&r.reservedPeers, statuses, (*pb.SitePlacementStatus).GetInSaveReserve)
 	}

@@ -45,7 +45,7 @@ func (c workClass) getBacklogTable() table { return "backlog-" + table(c) }
 // change feed, which gives it its next turn.
 const maxActionCount = 256
 
-// chunkAction adds or drops the copy of a chunk at location.
+// chunkAction adds or drops the copy of a chunk at location. If the plan isBucketOnly, a drop is of all the other locations.
 type chunkAction struct {
 	chunkPlan
 	location core.Location
@@ -90,8 +90,15 @@ func (t topology) planWork(f *file, pinDuration time.Duration) work {
 				result.copies = append(result.copies, chunkAction{plan, target})
 			}
 		}
-		if isOwner && plan.droppable != 0 && len(result.drops) < maxActionCount {
+		if plan.isArchivalBlocked {
+			result.blocker = t.archiveBlocker
+		}
+		switch {
+		case !isOwner || len(result.drops) == maxActionCount:
+		case plan.droppable != 0:
 			t.addDrop(&result, plan)
+		case plan.isBucketOnly && plan.getMissing() == 0 && !plan.isAligned():
+			t.addArchival(&result, plan)
 		}
 		if pinDuration > 0 && plan.isCurrent && plan.desired&inlineSet.With(t.self) == 0 {
 			result.prefetches = append(result.prefetches, plan)
@@ -144,7 +151,7 @@ func (t topology) checkCopy(f *file, plan chunkPlan, target core.Location) error
 
 func (w *work) chooseClass() workClass {
 	switch {
-	case len(w.prefetches) > 0, len(w.copies) > 0 && w.copies[0].isCurrent && w.file.objective.PlaceOn.Contains(w.copies[0].location):
+	case len(w.prefetches) > 0, len(w.copies) > 0 && (w.copies[0].isCurrent || w.copies[0].isBucketOnly) && w.file.objective.PlaceOn.Contains(w.copies[0].location):
 		return workClassByPriority[w.file.objective.Priority]
 	case len(w.copies) > 0:
 		return classRepair

@@ -69,6 +69,8 @@ func explainInstance(located *pb.FileLocation, location core.Location) string {
 		return "small file, held by every site"
 	case core.LocationSet(located.GetPlaceOn()).Contains(location):
 		return "place_on"
+	case located.GetLacksMultiSite():
+		return "second failure domain, since the bucket is not multi_site"
 	case location == core.Location(located.GetOrigin()):
 		return "origin"
 	}

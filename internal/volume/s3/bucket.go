@@ -21,6 +21,7 @@ const MaxConcurrentRequests = 64
 // Bucket is a client of one S3 bucket, with its own connections. It is safe for concurrent use.
 type Bucket struct {
 	name          string
+	storageClass  string // Of chunks.
 	client        *minio.Core
 	httpTransport *versionDetector
 	breakers      [operationCount]breaker
@@ -42,7 +43,7 @@ func OpenBucket(endpoint *transport.Endpoint) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Bucket{name: configured.Name, httpTransport: &versionDetector{Transport: endpoint.NewBucketTransport()}}
+	b := &Bucket{name: configured.Name, storageClass: configured.StorageClass, httpTransport: &versionDetector{Transport: endpoint.NewBucketTransport()}}
 	b.client, err = minio.NewCore(address.Host, &minio.Options{
 		Creds:      credentials.New(provider),
 		Secure:     address.Scheme == "https",

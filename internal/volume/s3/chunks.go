@@ -21,10 +21,11 @@ import (
 // metadata (684 of the 2,048 bytes that S3 allows), so one request returns a
 // verifiable range. The key's prefix is the format version.
 const (
-	keyPrefix     = "chunks-v2/"
-	metadataTable = "X-Amz-Meta-Checksum-Table"
-	metadataLease = "X-Amz-Meta-Lease"
-	metadataSite  = "X-Amz-Meta-Site"
+	keyPrefix      = "chunks-v2/"
+	metadataTable  = "X-Amz-Meta-Checksum-Table"
+	metadataLease  = "X-Amz-Meta-Lease"
+	metadataSite   = "X-Amz-Meta-Site"
+	metadataCRC32C = "X-Amz-Meta-Upload-Crc32c"
 )
 
 // ObjectKey names one copy of a chunk in the bucket.
@@ -56,19 +57,26 @@ type ObjectInfo struct {
 	Site  core.SiteID  // The site that wrote the object.
 
 	crc32c string // What the service computed when it stored the object. Empty if it reports none.
+	// uploadCRC32C is that of the bytes that Table describes. Empty in the objects of earlier releases.
+	uploadCRC32C string
 }
 
 func (i ObjectInfo) encodeMetadata() map[string]string {
-	return map[string]string{
+	metadata := map[string]string{
 		metadataTable: base64.StdEncoding.EncodeToString(i.Table),
 		metadataLease: strconv.FormatUint(uint64(i.Lease), 10),
 		metadataSite:  strconv.FormatUint(uint64(i.Site), 10),
 	}
+	if i.uploadCRC32C != "" {
+		metadata[metadataCRC32C] = i.uploadCRC32C
+	}
+	return metadata
 }
 
 // PutChunk stores a chunk. An object with a lease never replaces another: its writer is not trusted.
 func (b *Bucket) PutChunk(ctx context.Context, key ObjectKey, info ObjectInfo, upload Upload) error {
-	upload.metadata = info.encodeMetadata()
+	info.uploadCRC32C = computeCRC32C(upload.Data)
+	upload.metadata, upload.storageClass, upload.crc32c = info.encodeMetadata(), b.storageClass, info.uploadCRC32C
 	condition := Unconditional
 	if info.Lease != 0 {
 		condition = IfAbsent
@@ -109,6 +117,16 @@ func (b *Bucket) CheckChunk(ctx context.Context, chunk *pb.Chunk) error {
 	return blocks.Table.Verify(int(chunk.GetLength()), chunk.GetChecksum())
 }
 
+// CheckStoredChecksum fails if the CRC32C that the service keeps for the object of chunk is not that of the upload.
+// It succeeds if either is unknown, and downloads nothing.
+func (b *Bucket) CheckStoredChecksum(ctx context.Context, chunk *pb.Chunk) error {
+	info, err := b.GetChunkInfo(ctx, GetObjectKey(chunk))
+	if err == nil && info.crc32c != "" && info.uploadCRC32C != "" && info.crc32c != info.uploadCRC32C {
+		return core.Errorf(core.KindCorrupt, "object %v has CRC32C %s, expected %s", GetObjectKey(chunk), info.crc32c, info.uploadCRC32C)
+	}
+	return err
+}
+
 func decodeObjectInfo(key ObjectKey, header http.Header) (ObjectInfo, error) {
 	table, tableErr := base64.StdEncoding.DecodeString(header.Get(metadataTable))
 	lease, leaseErr := strconv.ParseUint(header.Get(metadataLease), 10, 64)
@@ -116,7 +134,7 @@ func decodeObjectInfo(key ObjectKey, header http.Header) (ObjectInfo, error) {
 	if err := errors.Join(tableErr, leaseErr, siteErr); err != nil {
 		return ObjectInfo{}, core.Errorf(core.KindCorrupt, "metadata of object %v: %w", key, err)
 	}
-	return ObjectInfo{Table: table, Lease: core.LeaseID(lease), Site: core.SiteID(site)}, nil
+	return ObjectInfo{Table: table, Lease: core.LeaseID(lease), Site: core.SiteID(site), uploadCRC32C: header.Get(metadataCRC32C)}, nil
 }
 
 // ReadChunk returns a verified, non-empty run of whole blocks of chunk.

@@ -23,7 +23,7 @@ func (b *Bucket) CloneChunk(ctx context.Context, source, clone *pb.Chunk, info O
 		if err != nil {
 			return err
 		}
-		info.Table, info.crc32c = sourceInfo.Table, sourceInfo.crc32c
+		info.Table, info.crc32c, info.uploadCRC32C = sourceInfo.Table, sourceInfo.crc32c, sourceInfo.uploadCRC32C
 		return info.Table.Verify(int(clone.GetLength()), clone.GetChecksum())
 	})
 	_, err = b.GetChunkInfo(ctx, key)
@@ -31,7 +31,7 @@ func (b *Bucket) CloneChunk(ctx context.Context, source, clone *pb.Chunk, info O
 		return false, err
 	}
 	if core.GetKind(err) == core.KindChunkMissing {
-		_, err = b.copyObject(ctx, GetObjectKey(source), key, info)
+		_, err = b.copyObject(ctx, GetObjectKey(source), key, info, b.storageClass)
 	}
 	if err != nil {
 		return false, err
@@ -41,9 +41,12 @@ func (b *Bucket) CloneChunk(ctx context.Context, source, clone *pb.Chunk, info O
 
 // copyObject has the service compute the CRC32C of the copy, if info has one. mayBeDelayed reports
 // an attempt that failed without a refusal, so that the service may still execute it.
-func (b *Bucket) copyObject(ctx context.Context, source, destination ObjectKey, info ObjectInfo) (mayBeDelayed bool, err error) {
+func (b *Bucket) copyObject(ctx context.Context, source, destination ObjectKey, info ObjectInfo, storageClass string) (mayBeDelayed bool, err error) {
 	headers := info.encodeMetadata()
 	headers["X-Amz-Metadata-Directive"] = "REPLACE"
+	if storageClass != "" {
+		headers["X-Amz-Storage-Class"] = storageClass
+	}
 	if info.crc32c != "" {
 		headers["X-Amz-Checksum-Algorithm"] = minio.ChecksumCRC32C.String()
 	}
@@ -71,7 +74,7 @@ func (b *Bucket) VerifyChunk(ctx context.Context, chunk *pb.Chunk, site core.Sit
 	temporary := TemporaryCopy{GetObjectKey(chunk), temporaryKey}
 	b.temporaryCopies.Store(temporary, nil)
 	info.Lease, info.Site = 0, site
-	mayBeDelayed, err := b.copyObject(ctx, temporary.Source, temporaryKey, info)
+	mayBeDelayed, err := b.copyObject(ctx, temporary.Source, temporaryKey, info, "") // Other classes charge for a minimum duration.
 	defer b.deleteTemporaryCopy(ctx, temporary, mayBeDelayed)
 	if err != nil {
 		return false, nil

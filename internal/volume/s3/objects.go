@@ -50,14 +50,21 @@ type Upload struct {
 	// NewBody, if set, returns a reader of Data for each attempt, so that the caller can pace it.
 	NewBody func() io.Reader
 
-	metadata map[string]string
+	metadata     map[string]string
+	storageClass string
+	crc32c       string // Of Data, if it is known.
 }
+
+func computeCRC32C(data []byte) string { return minio.ChecksumCRC32C.ChecksumBytes(data).Encoded() }
 
 // UploadObject is PutObject for an Upload.
 func (b *Bucket) UploadObject(ctx context.Context, key string, upload Upload, condition Condition) (ifUnchanged Condition, err error) {
-	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{
-		minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(upload.Data).Encoded(),
-	}}
+	if upload.crc32c == "" {
+		upload.crc32c = computeCRC32C(upload.Data)
+	}
+	options := minio.PutObjectOptions{
+		DisableContentSha256: true, StorageClass: upload.storageClass, UserMetadata: map[string]string{minio.ChecksumCRC32C.Key(): upload.crc32c},
+	}
 	maps.Copy(options.UserMetadata, upload.metadata)
 	if condition == IfAbsent {
 		options.SetMatchETagExcept("*")
