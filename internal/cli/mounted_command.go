@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/tools/changefeed"
 	"github.com/tallowmere/shotfs/internal/tools/console"
+	"github.com/tallowmere/shotfs/internal/tools/inputlist"
 	"github.com/tallowmere/shotfs/internal/tools/restore"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -66,8 +67,12 @@ func forwardToMount(command *cobra.Command, located *mountcontrol.Path, err erro
 // runMountedCommand is mount.Options.RunCommand.
 func runMountedCommand(ctx context.Context, mounted *mount.Command) int {
 	ctx = context.WithValue(ctx, mountedCommandKey{}, mounted)
+	if len(mounted.Arguments) > 0 && mounted.Arguments[0] == inputlist.MountCommand {
+		serveInputList(ctx, mounted) // The leader checks the caller's permissions.
+		return console.ExitSuccess
+	}
 	if err := authorizeMountedCommand(ctx, mounted); err != nil {
-		fmt.Fprintln(mounted.Stderr, console.EscapeText("shotfs: "+err.Error()))
+		console.PrintError(mounted.Stderr, mounted.Arguments, err)
 		return console.ExitFailure
 	}
 	return Run(ctx, slices.Concat(strings.Fields(mounted.Arguments[0]), mounted.Arguments[1:], []string{mounted.Path}), mounted.Stdout, mounted.Stderr)

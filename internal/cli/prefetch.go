@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"os"
 	"path"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/placement/inputs"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -18,7 +20,7 @@ func init() { registerCommand(newPrefetchCommand) }
 func newPrefetchCommand() *cobra.Command {
 	var siteName string
 	var pinDuration config.Duration
-	command := newPathCommand("prefetch PATH", "Bring a tree into a site's cache ahead of a job", func(command *cobra.Command, client siteClient, path string) error {
+	command := newPathCommand("prefetch PATH... | --files-from FILE", "Bring files and trees into a site's cache ahead of a job", func(command *cobra.Command, client siteClient, path string) error {
 		inode, err := client.resolveInode(command.Context(), path)
 		request := &pb.PrefetchTreeRequest{Inode: inode}
 		if isMissingPath(err) && command.Flags().Changed("pin") && pinDuration == 0 {
@@ -28,12 +30,8 @@ func newPrefetchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if siteName != "" {
-			site, err := client.cluster.FindSite(siteName)
-			if err != nil {
-				return err
-			}
-			request.Site = uint32(site.ID)
+		if request.Site, err = client.findOptionalSite(siteName); err != nil {
+			return err
 		}
 		if command.Flags().Changed("pin") {
 			// A pin is shared by the site, and replaces the previous one.
@@ -46,9 +44,42 @@ func newPrefetchCommand() *cobra.Command {
 			return client.placement.PrefetchTree(command.Context(), request, onProgress)
 		})
 	})
+	prefetchTree := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if getMountedCommand(command.Context()) != nil && command.Flags().Changed(filesFromFlag) {
+			return core.Errorf(core.KindPermission, "a mount reads no file for --%s", filesFromFlag)
+		}
+		if getMountedCommand(command.Context()) != nil || len(arguments) == 1 && !command.Flags().Changed(filesFromFlag) && !isFramePattern(arguments[0]) {
+			return prefetchTree(command, arguments)
+		}
+		request := &pb.InputRequest{Prefetch: true}
+		if command.Flags().Changed("pin") {
+			request.PinNanoseconds = new(int64(pinDuration))
+		}
+		result, err := processInputList(command, request, siteName)
+		if err != nil {
+			return err
+		}
+		return printTreeReport(command, result.GetProgress(), result.Unresolved)
+	}
+	acceptInputList(command)
 	command.Flags().StringVar(&siteName, "site", "", "the destination `SITE` (default: the mount's)")
 	command.Flags().Var(&pinDuration, "pin", "for this `DURATION`, keep the tree cached and fetch its new versions; 0 ends a pin")
 	return command
+}
+
+func isFramePattern(localPath string) bool {
+	_, err := os.Lstat(localPath)
+	return err != nil && inputs.IsPattern(path.Base(localPath))
+}
+
+// findOptionalSite returns zero for an empty name.
+func (c siteClient) findOptionalSite(name string) (uint32, error) {
+	if name == "" {
+		return 0, nil
+	}
+	site, err := c.cluster.FindSite(name)
+	return uint32(site.ID), err
 }
 
 func isMissingPath(err error) bool {

@@ -6,12 +6,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/signal"
 	"runtime/debug"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -61,13 +59,11 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if ctx.Err() != nil && core.GetKind(err) == core.KindCanceled {
 		err = errors.New("interrupted")
 	}
-	for line := range strings.SplitSeq(strings.TrimSpace("shotfs: "+err.Error()), "\n") {
-		fmt.Fprintln(stderr, console.EscapeText(strings.ReplaceAll(line, "\t", "  ")))
-	}
 	if !started {
-		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		err = core.Errorf(core.KindInvalid, "%w\nRun '%s --help' for usage.", err, command.CommandPath())
 	}
-	if !started || core.GetKind(err) == core.KindInvalid {
+	console.PrintError(stderr, arguments, err)
+	if core.GetKind(err) == core.KindInvalid {
 		return console.ExitUsage
 	}
 	return console.ExitFailure
@@ -86,6 +82,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
+	console.AddErrorFormatFlag(root)
 	hideZeroDefaults(root)
 	return root
 }

@@ -59,7 +59,7 @@ func runStage(command *cobra.Command, directory string, arguments []string) erro
 		killDescendants()
 		onProgress(&pb.JobProgress{}) // No part of the tree was committed by itself.
 		if core.GetKind(err) == core.KindExists {
-			return fmt.Errorf("%s was created by another client while the command ran, so the staged tree was discarded", directory)
+			return core.Errorf(core.KindExists, "%s was created by another client while the command ran, so the staged tree was discarded", directory)
 		}
 		return fmt.Errorf("commit %s: %w", directory, err)
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/tools/console"
+	"github.com/tallowmere/shotfs/internal/tools/inputlist"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -59,8 +60,9 @@ func runSurvey(command *cobra.Command, client siteClient, request *pb.SurveyRequ
 
 type treeReport struct {
 	fileUsage
-	ProblemCount uint64        `json:"problem_count"`
-	Problems     []fileProblem `json:"problems"`
+	ProblemCount uint64              `json:"problem_count"`
+	Problems     []fileProblem       `json:"problems"`
+	Unresolved   []inputlist.Problem `json:"unresolved,omitempty"`
 }
 
 // reportTreeOperation shows the progress and the result of run. Any problem gives exit code 1.
@@ -71,8 +73,16 @@ func reportTreeOperation(command *cobra.Command, run func(onProgress func(*pb.Tr
 	if err != nil {
 		return err
 	}
-	report := treeReport{newFileUsage(result.GetDone()), result.GetProblemCount(), convertFileProblems(keepVisibleProblems(command.Context(), result.GetProblems()))}
+	return printTreeReport(command, result, nil)
+}
+
+func printTreeReport(command *cobra.Command, result *pb.TreeProgress, unresolved []inputlist.Problem) error {
+	report := treeReport{
+		fileUsage: newFileUsage(result.GetDone()), ProblemCount: result.GetProblemCount() + uint64(len(unresolved)),
+		Problems: convertFileProblems(keepVisibleProblems(command.Context(), result.GetProblems())), Unresolved: unresolved,
+	}
 	return console.PrintCheckReport(command, report, report.ProblemCount > 0, func(output io.Writer) {
+		printUnresolvedPaths(output, unresolved)
 		for _, problem := range report.Problems {
 			fmt.Fprintln(output, problem)
 		}

@@ -48,7 +48,7 @@ func runWatch(command *cobra.Command, localPath string, request changefeed.Reque
 	case command.Context().Err() != nil:
 		return nil // A signal is the normal end of a watch.
 	case errors.Is(err, changefeed.ErrCursorExpired):
-		return fmt.Errorf("%w; watch without --cursor, then rescan the tree", err)
+		return core.Errorf(core.KindCursorExpired, "%w; watch without --cursor, then rescan the tree", err)
 	default:
 		return err
 	}

@@ -2157,6 +2157,7 @@ type InputProblem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	Indexes       []uint32               `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Errno         uint32                 `protobuf:"varint,3,opt,name=errno,proto3" json:"errno,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2205,6 +2206,13 @@ func (x *InputProblem) GetIndexes() []uint32 {
 	return nil
 }
 
+func (x *InputProblem) GetErrno() uint32 {
+	if x != nil {
+		return x.Errno
+	}
+	return 0
+}
+
 type SiteLocality struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Site              uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -2216,6 +2224,7 @@ type SiteLocality struct {
 	OutboundRates     map[uint32]float64     `protobuf:"bytes,7,rep,name=outbound_rates,json=outboundRates,proto3" json:"outbound_rates,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`     // In bytes per second, by location.
 	BucketInboundRate float64                `protobuf:"fixed64,8,opt,name=bucket_inbound_rate,json=bucketInboundRate,proto3" json:"bucket_inbound_rate,omitempty"`
 	EstimatedSeconds  *float64               `protobuf:"fixed64,9,opt,name=estimated_seconds,json=estimatedSeconds,proto3,oneof" json:"estimated_seconds,omitempty"` // Absent if the site cannot fetch all of missing_bytes.
+	Name              string                 `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`                                                        // Set for a client, also with error.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2311,6 +2320,13 @@ func (x *SiteLocality) GetEstimatedSeconds() float64 {
 		return *x.EstimatedSeconds
 	}
 	return 0
+}
+
+func (x *SiteLocality) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 var File_placement_proto protoreflect.FileDescriptor
@@ -2515,10 +2531,11 @@ const file_placement_proto_rawDesc = "" +
 	"\x0funknown_targets\x18\x02 \x03(\fR\x0eunknownTargets\x123\n" +
 	"\bproblems\x18\x03 \x03(\v2\x17.shotfs.v1.InputProblemR\bproblems\x123\n" +
 	"\bprogress\x18\x04 \x01(\v2\x17.shotfs.v1.TreeProgressR\bprogress\x12-\n" +
-	"\x05sites\x18\x05 \x03(\v2\x17.shotfs.v1.SiteLocalityR\x05sites\"@\n" +
+	"\x05sites\x18\x05 \x03(\v2\x17.shotfs.v1.SiteLocalityR\x05sites\"V\n" +
 	"\fInputProblem\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\rR\aindexes\"\xd9\x04\n" +
+	"\aindexes\x18\x02 \x03(\rR\aindexes\x12\x14\n" +
+	"\x05errno\x18\x03 \x01(\rR\x05errno\"\xed\x04\n" +
 	"\fSiteLocality\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12*\n" +
@@ -2528,7 +2545,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x10bytes_by_holders\x18\x06 \x03(\v2+.shotfs.v1.SiteLocality.BytesByHoldersEntryR\x0ebytesByHolders\x12Q\n" +
 	"\x0eoutbound_rates\x18\a \x03(\v2*.shotfs.v1.SiteLocality.OutboundRatesEntryR\routboundRates\x12.\n" +
 	"\x13bucket_inbound_rate\x18\b \x01(\x01R\x11bucketInboundRate\x120\n" +
-	"\x11estimated_seconds\x18\t \x01(\x01H\x00R\x10estimatedSeconds\x88\x01\x01\x1aA\n" +
+	"\x11estimated_seconds\x18\t \x01(\x01H\x00R\x10estimatedSeconds\x88\x01\x01\x12\x12\n" +
+	"\x04name\x18\n" +
+	" \x01(\tR\x04name\x1aA\n" +
 	"\x13BytesByHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +

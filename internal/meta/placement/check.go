@@ -41,7 +41,7 @@ func (s server) CheckTree(request *pb.CheckTreeRequest, stream grpc.ServerStream
 			}
 		}
 	}
-	reporter := newProgressReporter(stream)
+	reporter := newProgressReporter(throttleProgress(stream))
 	task := includeDeleted(newTreeTask(core.InodeID(request.GetInode()), nil))
 	var batch []*file
 	checks, ctx := errgroup.WithContext(ctx)

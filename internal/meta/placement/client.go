@@ -50,6 +50,11 @@ func (c Client) PrefetchTree(ctx context.Context, request *pb.PrefetchTreeReques
 	return streamFromLeader(ctx, c, pb.PlacementClient.PrefetchTree, request, onProgress)
 }
 
+// ProcessInputs locates or prefetches a list of inputs.
+func (c Client) ProcessInputs(ctx context.Context, request *pb.InputRequest, onResult func(*pb.InputResult)) (*pb.InputResult, error) {
+	return streamFromLeader(ctx, c, pb.PlacementClient.ProcessInputs, request, onResult)
+}
+
 // method is a method expression of pb.PlacementClient.
 type method[Request, Response any] = func(pb.PlacementClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 

@@ -55,14 +55,14 @@ func loadPinSet(service *Service, store *taskStore) (*pinSet, error) {
 	return s, err
 }
 
-// setPin durably replaces the pin of treePath. A duration of zero ends it.
-func (s *pinSet) setPin(ctx context.Context, treePath string, duration time.Duration) error {
+// setPins durably replaces the pins of treePaths, all or none. A duration of zero ends them.
+func (s *pinSet) setPins(ctx context.Context, duration time.Duration, treePaths ...string) error {
 	if duration < 0 || duration > maxPinDuration {
 		return core.Errorf(core.KindInvalid, "pin duration %v is outside the range 0 to %v; use a place_on rule instead", duration, maxPinDuration)
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if err := s.stagePin(treePath, duration); err != nil {
+	if err := s.stagePins(duration, treePaths); err != nil {
 		return err
 	}
 	if err := s.replicatePins(ctx); err != nil || s.isReplicated {
@@ -96,15 +96,18 @@ func (s *pinSet) replicateLocalPins(ctx context.Context) error {
 	return s.replicatePins(ctx)
 }
 
-func (s *pinSet) stagePin(treePath string, duration time.Duration) error {
+func (s *pinSet) stagePins(duration time.Duration, treePaths []string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now().UnixNano()
-	maps.DeleteFunc(s.endTimeByPath, func(pinnedPath string, endTime int64) bool { return endTime <= now || pinnedPath == treePath })
-	if duration > 0 && len(s.endTimeByPath) >= maxPinCount {
-		return core.Errorf(core.KindTooLarge, "the site already has %d pins, which is the limit", maxPinCount)
+	now, staged := time.Now().UnixNano(), maps.Clone(s.endTimeByPath)
+	maps.DeleteFunc(staged, func(_ string, endTime int64) bool { return endTime <= now })
+	for _, treePath := range treePaths {
+		staged[treePath] = now + int64(duration)
 	}
-	s.endTimeByPath[treePath] = now + int64(duration)
+	if duration > 0 && len(staged) > maxPinCount {
+		return core.Errorf(core.KindTooLarge, "the site would have %d pins, the limit is %d", len(staged), maxPinCount)
+	}
+	s.endTimeByPath = staged
 	return nil
 }
 

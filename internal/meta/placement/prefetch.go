@@ -20,8 +20,8 @@ type progressReporter struct {
 	send     func(*pb.TreeProgress) error
 }
 
-func newProgressReporter(stream grpc.ServerStreamingServer[pb.TreeProgress]) *progressReporter {
-	return &progressReporter{progress: &pb.TreeProgress{Done: &pb.FileUsage{}}, send: throttleProgress(stream)}
+func newProgressReporter(send func(*pb.TreeProgress) error) *progressReporter {
+	return &progressReporter{progress: &pb.TreeProgress{Done: &pb.FileUsage{}}, send: send}
 }
 
 func (p *progressReporter) addFile(f *file, problem error) {
@@ -57,22 +57,31 @@ func (s server) PrefetchTree(request *pb.PrefetchTreeRequest, stream grpc.Server
 		return r.forwardPrefetch(request, stream)
 	}
 	if request.PinNanoseconds != nil {
-		if err := r.pins.setPin(ctx, root.path, time.Duration(request.GetPinNanoseconds())); err != nil {
+		if err := r.pins.setPins(ctx, time.Duration(request.GetPinNanoseconds()), root.path); err != nil {
 			return err
 		}
 	}
-	reporter := newProgressReporter(stream)
-	err = r.visitRemoteFiles(ctx, core.InodeID(request.GetInode()), reporter, func(w work) error {
+	walk := func(ctx context.Context, visit func([]*file) error) error {
+		return r.walkTree(ctx, treeWalk{task: newTreeTask(core.InodeID(request.GetInode()), nil)}, visit)
+	}
+	progress, err := r.prefetchFiles(ctx, walk, throttleProgress(stream))
+	if err != nil {
+		return err
+	}
+	return stream.Send(progress)
+}
+
+// prefetchFiles calls send after each file, and returns the totals.
+func (r *reconciler) prefetchFiles(ctx context.Context, walk fileWalk, send func(*pb.TreeProgress) error) (*pb.TreeProgress, error) {
+	startTime, reporter := time.Now().UnixNano(), newProgressReporter(send)
+	err := r.visitRemoteFiles(ctx, walk, reporter, func(w work) error {
 		_, err := r.executor.transferChunks(ctx, w)
 		return err
 	})
 	if err == nil && reporter.progress.GetProblemCount() == 0 {
-		err = r.reportEvictedFiles(ctx, root, reporter.progress)
+		err = r.reportEvictedFiles(ctx, walk, startTime, reporter.progress)
 	}
-	if err != nil {
-		return err
-	}
-	return stream.Send(reporter.progress)
+	return reporter.progress, err
 }
 
 // endPin serves a request with an unpinned_path.
@@ -94,17 +103,17 @@ func (s server) endPin(request *pb.PrefetchTreeRequest, stream grpc.ServerStream
 	if !r.pins.hasPin(treePath) {
 		return core.Errorf(core.KindNotFound, "%q does not exist and has no pin", treePath)
 	}
-	if err := r.pins.setPin(ctx, treePath, 0); err != nil {
+	if err := r.pins.setPins(ctx, 0, treePath); err != nil {
 		return err
 	}
 	return stream.Send(&pb.TreeProgress{Done: &pb.FileUsage{}})
 }
 
 // reportEvictedFiles follows a prefetch, because a tree larger than the cache evicts its own first files.
-func (r *reconciler) reportEvictedFiles(ctx context.Context, root *file, progress *pb.TreeProgress) error {
-	checked := &progressReporter{progress: &pb.TreeProgress{Done: &pb.FileUsage{}}, send: func(*pb.TreeProgress) error { return nil }}
-	err := r.visitRemoteFiles(ctx, core.InodeID(root.inode.GetId()), checked, func(w work) error {
-		if w.file.inode.GetChangeTime() > root.readTime {
+func (r *reconciler) reportEvictedFiles(ctx context.Context, walk fileWalk, startTime int64, progress *pb.TreeProgress) error {
+	checked := newProgressReporter(func(*pb.TreeProgress) error { return nil })
+	err := r.visitRemoteFiles(ctx, walk, checked, func(w work) error {
+		if w.file.inode.GetChangeTime() > startTime {
 			return nil // The prefetch may have passed before this file was saved or moved here.
 		}
 		for _, plan := range w.prefetches {
@@ -136,13 +145,13 @@ func (r *reconciler) forwardPrefetch(request *pb.PrefetchTreeRequest, stream grp
 
 var errSiteExcluded = core.Errorf(core.KindPermission, "a residency rule excludes the site")
 
-// visitRemoteFiles calls visit concurrently for each current version below root, with the
+// visitRemoteFiles calls visit concurrently for each current version of walk, with the
 // chunks that have no instance here. A failed file does not stop it.
-func (r *reconciler) visitRemoteFiles(ctx context.Context, root core.InodeID, reporter *progressReporter, visit func(work) error) error {
+func (r *reconciler) visitRemoteFiles(ctx context.Context, walk fileWalk, reporter *progressReporter, visit func(work) error) error {
 	window := semaphore.NewWeighted(int64(r.transferWindow))
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
-	return r.walkTree(ctx, treeWalk{task: newTreeTask(root, nil)}, func(files []*file) error {
+	return walk(ctx, func(files []*file) error {
 		for _, f := range files {
 			if f.current == nil {
 				continue
@@ -152,10 +161,8 @@ func (r *reconciler) visitRemoteFiles(ctx context.Context, root core.InodeID, re
 				continue
 			}
 			w := work{file: f, class: classHigh, pinDuration: r.getPinDuration(f)}
-			for _, chunk := range f.current.GetChunks() {
-				if core.GetLocations(chunk)&inlineSet.With(r.site.Location()) == 0 {
-					w.prefetches = append(w.prefetches, chunkPlan{chunk: chunk})
-				}
+			for _, chunk := range r.listRemoteChunks(f) {
+				w.prefetches = append(w.prefetches, chunkPlan{chunk: chunk})
 			}
 			weight := r.transferWindow.getWeight(w)
 			if err := window.Acquire(ctx, weight); err != nil {
@@ -168,4 +175,14 @@ func (r *reconciler) visitRemoteFiles(ctx context.Context, root core.InodeID, re
 		}
 		return nil
 	})
+}
+
+// listRemoteChunks returns the chunks of the current version of f that have no instance at this site.
+func (r *reconciler) listRemoteChunks(f *file) (chunks []*pb.Chunk) {
+	for _, chunk := range f.current.GetChunks() {
+		if core.GetLocations(chunk)&inlineSet.With(r.site.Location()) == 0 {
+			chunks = append(chunks, chunk)
+		}
+	}
+	return chunks
 }

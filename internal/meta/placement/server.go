@@ -20,6 +20,7 @@ const progressInterval = 250 * time.Millisecond
 var AccessRules = transport.Rules{
 	pb.Placement_ServiceDesc.ServiceName:           {SameSite: clientRoles},
 	pb.Placement_PrefetchTree_FullMethodName:       {SameSite: clientRoles, AnySite: metaRoles},
+	pb.Placement_ProcessInputs_FullMethodName:      {SameSite: clientRoles, AnySite: metaRoles},
 	pb.Placement_GetPlacementStatus_FullMethodName: {SameSite: clientRoles, AnySite: metaRoles},
 	pb.Placement_AuditDirectories_FullMethodName:   {AnySite: metaRoles},
 	pb.Placement_EraseDeletedData_FullMethodName:   {SameSite: metaRoles},

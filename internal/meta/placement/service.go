@@ -52,6 +52,7 @@ type volumeClient interface {
 	Replicate(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet, target core.Location, class pb.TrafficClass) error
 	ReplicateBatch(ctx context.Context, chunks []*pb.Chunk, class pb.TrafficClass) ([]bool, error)
 	CheckPrefetched(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet) error
+	CountCachedBytes(context.Context, []*pb.Chunk) []uint32
 	Prefetch(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet, class pb.TrafficClass, pinDuration time.Duration) error
 	Confirm(context.Context, []*pb.Chunk) ([]core.LocationSet, error)
 	Verify(context.Context, []*pb.Chunk) ([]core.LocationSet, error)

@@ -135,6 +135,10 @@ func (v simulatedVolumes) GetStatus(context.Context) (statuses []volumeclient.No
 
 // The simulation has no cache, bucket or node states.
 
+func (simulatedVolumes) CountCachedBytes(_ context.Context, chunks []*pb.Chunk) []uint32 {
+	return make([]uint32, len(chunks))
+}
+
 func (simulatedVolumes) CheckPrefetched(context.Context, *pb.Chunk, core.LocationSet) error {
 	return nil
 }

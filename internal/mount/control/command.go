@@ -14,10 +14,13 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-const commandPollTimeout = time.Second
+const (
+	commandPollTimeout = time.Second
+	maxInputSize       = 32 << 20
+)
 
 // Command is a request to run a shotfs command for a user who has no certificate.
-// Whoever runs it must check the permissions of Caller: Path, Symlinks and Arguments are untrusted.
+// Whoever runs it must check the permissions of Caller: Path, Symlinks, Arguments and Input are untrusted.
 type Command struct {
 	Client         *fsclient.Client
 	Caller         core.Credentials
@@ -25,6 +28,7 @@ type Command struct {
 	Path           string // In the namespace.
 	Symlinks       []*pb.FollowedSymlink
 	Arguments      []string
+	Input          []byte
 	WriteRefusal   error // Unless nil, why the command may change nothing.
 	Stdout, Stderr io.Writer
 	// OnOverwrite must follow each new version that the command gives an existing file.
@@ -57,6 +61,14 @@ type writerFunc func(data []byte) error
 
 func (write writerFunc) Write(data []byte) (int, error) { return len(data), write(bytes.Clone(data)) }
 
+func (s *Session) appendInput(data []byte) error {
+	if len(s.input)+len(data) > maxInputSize {
+		return core.Errorf(core.KindTooLarge, "the input of a command is limited to %d bytes", maxInputSize)
+	}
+	s.input = append(s.input, data...)
+	return nil
+}
+
 func (s *Session) startCommand(ctx context.Context, caller fuse.Caller, request *pb.MountRequest) error {
 	var described pb.MountResponse
 	if err := s.describeDirectory(ctx, s.directory, &described); err != nil {
@@ -78,6 +90,7 @@ func (s *Session) startCommand(ctx context.Context, caller fuse.Caller, request 
 	directory := s.directory
 	command.OnOverwrite = func(inode core.InodeID) { directory.MoveDrafts(inode, nil) }
 	command.WriteRefusal, command.Symlinks = s.checkCallerMount(caller), request.GetSymlinks()
+	command.Input, s.input = s.input, nil
 	for _, argument := range request.GetArguments() {
 		command.Arguments = append(command.Arguments, string(argument))
 	}

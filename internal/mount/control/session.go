@@ -28,6 +28,7 @@ type Session struct {
 	job       *treeJob
 	stage     *stageRun
 	command   *runningCommand
+	input     []byte // For the next command.
 }
 
 // NewSession follows the open of directory. The caller must call Close.
@@ -118,6 +119,8 @@ func (s *Session) executeRequest(ctx context.Context, caller fuse.Caller, reques
 			return core.Errorf(core.KindInvalid, "this descriptor has no task")
 		}
 		return s.task.Finish(ctx, request.GetInterruptedOutputs(), response)
+	case pb.MountOperation_MOUNT_OPERATION_APPEND_INPUT:
+		return s.appendInput(request.GetInput())
 	case pb.MountOperation_MOUNT_OPERATION_START_COMMAND:
 		return s.startCommand(ctx, caller, request)
 	case pb.MountOperation_MOUNT_OPERATION_POLL_COMMAND:

@@ -58,7 +58,7 @@ func prepareSnapshotRequest(ctx context.Context, opened Directory, operation pb.
 		}
 		return metaclient.WithSnapshot(ctx, directory.GetSnapshotID()), false, nil
 	case pb.MountOperation_MOUNT_OPERATION_DESCRIBE, pb.MountOperation_MOUNT_OPERATION_START_COMMAND, pb.MountOperation_MOUNT_OPERATION_POLL_COMMAND,
-		pb.MountOperation_MOUNT_OPERATION_START_TASK, pb.MountOperation_MOUNT_OPERATION_FINISH_TASK, pb.MountOperation_MOUNT_OPERATION_LIST_FAILED_SAVES,
+		pb.MountOperation_MOUNT_OPERATION_APPEND_INPUT, pb.MountOperation_MOUNT_OPERATION_START_TASK, pb.MountOperation_MOUNT_OPERATION_FINISH_TASK, pb.MountOperation_MOUNT_OPERATION_LIST_FAILED_SAVES,
 		pb.MountOperation_MOUNT_OPERATION_CHECK_LOCKS, pb.MountOperation_MOUNT_OPERATION_REPORT_OVERWRITE, pb.MountOperation_MOUNT_OPERATION_REPORT_REFUSED_REMOVAL:
 		return ctx, false, nil
 	default:
