@@ -2,6 +2,9 @@ GOLANGCI_LINT_VERSION := 2.15.0
 BUF_VERSION := 1.75.0
 NFPM_VERSION := 2.48.0
 DIST_DIRECTORY ?= dist
+# The oldest supported Python, with the linters and the build tools of the Python package. test/python prefers it to python3.
+PYTHON_TOOLS := .python-tools
+PYTHON_SOURCES := python examples/scheduler.py
 
 # $(call find_tool,NAME,VERSION,PACKAGE) is the installed tool if it has that version, or else `go run`.
 find_tool = $(if $(findstring $(2),$(shell $(1) --version 2>/dev/null)),$(1),go run $(3)@v$(2))
@@ -12,7 +15,7 @@ BUF = $(call find_tool,buf,$(BUF_VERSION),github.com/bufbuild/buf/cmd/buf)
 COUNT ?= 20
 RUN_TESTS = go run ./test/runner $(if $(LOAD),-load $(LOAD)) -run '$(value RUN)' $(TEST_FLAGS)
 
-.PHONY: build test test-quick test-repeat test-list update-test-costs lint generate dist clean
+.PHONY: build test test-quick test-repeat test-list update-test-costs lint lint-python generate dist clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/shotfs ./cmd/shotfs
@@ -32,7 +35,15 @@ test-list:
 update-test-costs:
 	cp bin/test/costs.txt test/runner/costs.txt
 
-lint:
+$(PYTHON_TOOLS):
+	micromamba create --quiet --yes --prefix $(CURDIR)/$@ --override-channels --channel conda-forge python=3.9 ruff=0.16 mypy=1.17 pip setuptools wheel
+
+lint-python: $(PYTHON_TOOLS)
+	$(PYTHON_TOOLS)/bin/ruff check --no-cache --config python/pyproject.toml $(PYTHON_SOURCES)
+	$(PYTHON_TOOLS)/bin/ruff format --no-cache --config python/pyproject.toml --check $(PYTHON_SOURCES)
+	$(PYTHON_TOOLS)/bin/mypy --cache-dir /dev/null --config-file python/pyproject.toml python/src examples/scheduler.py
+
+lint: lint-python
 	go vet ./...
 	go vet -tags failpoints ./...
 	$(GOLANGCI_LINT) run ./...
