@@ -186,6 +186,7 @@ func (s *server) StoreBatch(ctx context.Context, batch *pb.ChunkBatch) (*pb.Volu
 		if err != nil {
 			return nil, err
 		}
+		copies[index].IsPresync = isPresync(batch.GetTrafficClass())
 	}
 	return &pb.VolumeAcknowledgement{}, s.disk.putCopies(copies...)
 }

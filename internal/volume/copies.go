@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -76,7 +77,7 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 	}
 	storeCopy := s.storeInSite
 	if header.GetScope() == scopeNode {
-		memory, storeCopy = s.nodeStoreMemory, func(_ context.Context, content chunkCopy) error { return s.disk.putCopies(content) }
+		memory, storeCopy = s.getNodeStoreMemory(header.GetIsPresync()), func(_ context.Context, content chunkCopy) error { return s.disk.putCopies(content) }
 	} else if header.GetFragment() != 0 {
 		return core.Errorf(core.KindInvalid, "got a fragment with %v, expected %v", header.GetScope(), scopeNode)
 	}
@@ -103,6 +104,7 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 		return err
 	}
 	defer content.Buffer.Release()
+	content.IsPresync = header.GetIsPresync()
 	if header.GetScope() == scopeSite {
 		s.startPush(content, header.GetPush())
 	}
@@ -198,7 +200,7 @@ func (n *network) sendCopyForPush(ctx context.Context, r route, content chunkCop
 	if err != nil {
 		return err
 	}
-	header := &pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope, Push: order}
+	header := &pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope, Push: order, IsPresync: content.IsPresync}
 	if content.Fragment.IsCoded() {
 		header.Fragment, header.FragmentTable = content.Fragment.Pack(), content.Table
 	}
@@ -257,12 +259,23 @@ func (s *server) replicateChunk(ctx context.Context, source chunkRange, target c
 	if target != s.location {
 		return s.network.sendCopyUnlessDown(ctx, route{location: target}, content, source.class)
 	}
-	if source.class != classDemand && source.class != classRepair {
-		if err := s.disk.backoff.waitForAdmission(ctx, source.length); err != nil {
+	if content.IsPresync = isPresync(source.class); content.IsPresync {
+		if err := s.presyncWindow.Acquire(ctx, source.class, source.length); err != nil {
 			return err
 		}
+		defer s.presyncWindow.Release(source.length)
 	}
 	return s.storeInSite(ctx, content)
+}
+
+func isPresync(class pb.TrafficClass) bool { return class > classDemand && class < classRepair }
+
+// getNodeStoreMemory keeps pre-sync apart, so that its queue at a slow disk takes no memory from saves.
+func (s *server) getNodeStoreMemory(isPresync bool) *semaphore.Weighted {
+	if isPresync {
+		return s.presyncStoreMemory
+	}
+	return s.nodeStoreMemory
 }
 
 // sendCopyUnlessDown is sendCopy that fails once the far end of r is down.

@@ -34,7 +34,7 @@ type disk struct {
 	store        *store.Store
 	cache        *diskcache.Cache
 	pendingBytes atomic.Int64 // Of the durable copies that are being written.
-	backoff      presyncBackoff
+	saves        slowSaveDetector
 	writes       writeHealth
 	operations   operationTracker // Other than the store's commits, which it times itself.
 }
@@ -127,7 +127,7 @@ func (d *disk) putCopies(copies ...chunkCopy) error {
 	}
 	d.trimCache()
 	if isSave := len(copies) == 1 && copies[0].Stamp.Lease != 0; isSave {
-		defer d.backoff.beginSave(byteCount)()
+		defer d.saves.beginSave(byteCount)()
 	}
 	err := d.store.Put(copies...)
 	if isDiskFailure(err) {

@@ -42,7 +42,7 @@ func (s fragmentService) ReserveMemory(ctx context.Context, caller transport.Ide
 	}
 	memory := s.fragmentMemory
 	if caller.Role == config.RoleVolume {
-		memory = s.nodeStoreMemory
+		memory = s.getNodeStoreMemory(header.GetIsPresync())
 	}
 	_, releaseShare, err := s.senders.uploadShares.acquireShare(ctx, caller.Name, certificateShareSize, byteCount)
 	if err != nil {
@@ -123,7 +123,7 @@ func (s fragmentService) storeFragment(request fragmentstream.Request, fragment 
 	}
 	defer volumeclient.RecordSaveStep("fragment_disk", time.Now())
 	stamp := store.Stamp{Lease: core.LeaseID(request.Header.GetLease()), Generation: chunk.GetGeneration()}
-	return s.disk.putCopies(chunkCopy{Info: newInfo(chunk, stamp, fragment), Blocks: request.Blocks})
+	return s.disk.putCopies(chunkCopy{Info: newInfo(chunk, stamp, fragment), Blocks: request.Blocks, IsPresync: request.Header.GetIsPresync()})
 }
 
 // forwardFragment never waits, so a dead link delays no other fragment. The coordinator of the save has the link's grant.

@@ -78,7 +78,7 @@ func (p *passSchedule) mayWait(fingerprint uint64) bool {
 func (p *passSchedule) recordPass(fingerprint uint64, duration time.Duration, hasMoved bool, err error) {
 	pause := min(max(sweepPauseFactor*duration, minSweepPause), maxSweepPause)
 	switch {
-	case errors.Is(err, errDeletionRefused): // A refusal can last for days.
+	case errors.Is(err, errDeletionRefused) || errors.Is(err, errOtherMovePending): // A refusal can last for days, and a postponement for hours.
 		pause = min(max(sweepPauseFactor*duration, sweepRetryPause), maxRefusedSweepPause)
 	case err != nil:
 		pause = max(duration, sweepRetryPause)
@@ -91,7 +91,7 @@ func (p *passSchedule) recordPass(fingerprint uint64, duration time.Duration, ha
 
 // reportPass records the outcome of one pass of a periodic task.
 func reportPass(ctx context.Context, task string, err error) {
-	if err == nil {
+	if err == nil || errors.Is(err, errOtherMovePending) { // That is the other volume's work.
 		lastCompletePass.WithLabelValues(task).SetToCurrentTime()
 	} else if ctx.Err() == nil {
 		failedPasses.WithLabelValues(task).Inc()

@@ -25,6 +25,13 @@ const (
 	rebuildMemoryLimit   = maxConcurrentMoves * core.MaxChunkSize
 )
 
+// A volume sends presyncWindowSize bytes of pre-synced chunks to its site's disks at once, so a disk's queue has on
+// average at most twice that. It must fit the receiver's limit, or a fragment stream would stop with saves on it.
+const (
+	presyncWindowSize       = 96 << 20
+	presyncStoreMemoryLimit = 3 * presyncWindowSize
+)
+
 const (
 	minLinkMemory = 128 << 20
 	// The stages that wait for links take 9.75 times the link memory, and so at most 31% of the machine's.

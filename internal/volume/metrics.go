@@ -55,7 +55,7 @@ var (
 		Name: "shotfs_volume_referred_bytes_total", Help: "Bytes of hot chunks whose readers were referred to a mount.",
 	})
 	slowSaveWrites = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "shotfs_volume_slow_save_writes_total", Help: "Saved chunks that waited so long for the disk that pre-sync was slowed.",
+		Name: "shotfs_volume_slow_save_writes_total", Help: "Saved chunks whose write took over 50 ms longer than the queued saves explain.",
 	})
 	cacheWriteErrors = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_volume_cache_write_errors_total", Help: "Fetched pieces that could not be cached.",

@@ -53,7 +53,7 @@ func (s *server) acquireRepairTurn(ctx context.Context, p plan, batch *moveBatch
 	if s.isSurplus(p) && !p.isConversion() {
 		byteCount = p.GetDataLength()
 	}
-	if s.disk.backoff.isActive() {
+	if s.disk.saves.hasSlowSaves() {
 		if err := batch.repairLimiter.WaitN(ctx, byteCount); err != nil {
 			return nil, err
 		}

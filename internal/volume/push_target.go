@@ -24,7 +24,7 @@ import (
 const (
 	// Pushed chunks without an instance take at most 1/pushCacheDivisor of the cache, so that they do not evict each other.
 	pushCacheDivisor = 2
-	// slowDiskPushLimit also bounds them while pre-sync yields the disk to saves. The page cache absorbs that much.
+	// slowDiskPushLimit also bounds them while saves are slow. The page cache absorbs that much.
 	slowDiskPushLimit = 1 << 30
 )
 
@@ -99,7 +99,7 @@ func (s *server) listPushSources(ctx context.Context, request *pb.OfferChunkRequ
 
 func (s *server) getPushLimit() int64 {
 	limit := s.disk.getSpace().cacheLimit / pushCacheDivisor
-	if s.disk.backoff.isActive() {
+	if s.disk.saves.hasSlowSaves() {
 		return min(limit, slowDiskPushLimit)
 	}
 	return limit

@@ -36,7 +36,7 @@ func encodeCopy(content chunkCopy, layout stripe.Layout) ([]chunkCopy, error) {
 	encoded, err := layout.Encode(content.DescribeChunk(), content.Blocks)
 	fragments := make([]chunkCopy, len(encoded))
 	for index, blocks := range encoded {
-		fragments[index] = chunkCopy{Info: content.Info, Blocks: blocks}
+		fragments[index] = chunkCopy{Info: content.Info, Blocks: blocks, IsPresync: content.IsPresync}
 		fragments[index].Fragment = layout.GetFragment(index)
 	}
 	return fragments, err
@@ -96,12 +96,16 @@ func (s *server) storeFragments(ctx context.Context, fragments []chunkCopy) erro
 			fragment.Buffer.Release()
 		}
 	}
-	if !s.stragglerMemory.TryAcquire(int64(info.Length)) {
+	memory := s.stragglerMemory
+	if fragments[0].IsPresync {
+		memory = s.presyncStragglerMemory
+	}
+	if !memory.TryAcquire(int64(info.Length)) {
 		finishStripe(ctx)
 		return nil
 	}
 	go func() {
-		defer s.stragglerMemory.Release(int64(info.Length))
+		defer memory.Release(int64(info.Length))
 		finishStripe(sendContext)
 	}()
 	return nil
@@ -113,7 +117,7 @@ func (s *server) sendFragment(ctx context.Context, peer *peers.Peer, fragment ch
 		go func() { report(s.storeOnVolume(ctx, peer, fragment, classDemand)) }()
 		return
 	}
-	header := &pb.FragmentHeader{Chunk: fragment.DescribeChunk(), Lease: uint64(fragment.Stamp.Lease), Fragment: fragment.Fragment.Pack(), Table: fragment.Table}
+	header := &pb.FragmentHeader{Chunk: fragment.DescribeChunk(), Lease: uint64(fragment.Stamp.Lease), Fragment: fragment.Fragment.Pack(), Table: fragment.Table, IsPresync: fragment.IsPresync}
 	peer.Fragments.Send(ctx, header, fragment.Blocks, func(_ fragmentstream.Step, err error) { report(err) })
 }
 

@@ -61,6 +61,9 @@ type server struct {
 
 	fragmentMemory, forwardMemory *semaphore.Weighted
 
+	presyncWindow                              *pacer.Budget
+	presyncStoreMemory, presyncStragglerMemory *semaphore.Weighted
+
 	moveCount atomic.Uint64 // Of the surplus copies deleted since the start.
 
 	senders        senderGate
@@ -111,6 +114,10 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		assemblies:        assemblyTable{memory: semaphore.NewWeighted(assemblyMemoryLimit)},
 		fragmentMemory:    semaphore.NewWeighted(fragmentMemoryLimit),
 		forwardMemory:     semaphore.NewWeighted(linkMemory),
+
+		presyncWindow:          pacer.NewBudget(presyncWindowSize),
+		presyncStoreMemory:     semaphore.NewWeighted(presyncStoreMemoryLimit),
+		presyncStragglerMemory: semaphore.NewWeighted(presyncWindowSize),
 	}
 	s.network, err = newNetwork(endpoint, node)
 	if err != nil {

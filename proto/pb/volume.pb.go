@@ -930,6 +930,7 @@ type FragmentHeader struct {
 	Fingerprints  []byte                 `protobuf:"bytes,10,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`                          // With table, if a client has encoded the fragment. See stripe.Layout.ComputeFingerprints.
 	OffSiteHolder string                 `protobuf:"bytes,11,opt,name=off_site_holder,json=offSiteHolder,proto3" json:"off_site_holder,omitempty"` // If set, the receiver delivers the fragment by having this volume store it.
 	SkipsStore    bool                   `protobuf:"varint,12,opt,name=skips_store,json=skipsStore,proto3" json:"skips_store,omitempty"`
+	IsPresync     bool                   `protobuf:"varint,13,opt,name=is_presync,json=isPresync,proto3" json:"is_presync,omitempty"` // The receiver writes it after saves and repairs.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1038,13 @@ func (x *FragmentHeader) GetOffSiteHolder() string {
 func (x *FragmentHeader) GetSkipsStore() bool {
 	if x != nil {
 		return x.SkipsStore
+	}
+	return false
+}
+
+func (x *FragmentHeader) GetIsPresync() bool {
+	if x != nil {
+		return x.IsPresync
 	}
 	return false
 }
@@ -2183,6 +2191,7 @@ type StoreChunkRequest struct {
 	Fragment      uint32                 `protobuf:"varint,20,opt,name=fragment,proto3" json:"fragment,omitempty"`                               // With VOLUME_SCOPE_NODE: the data is this fragment of the chunk.
 	FragmentTable []byte                 `protobuf:"bytes,21,opt,name=fragment_table,json=fragmentTable,proto3" json:"fragment_table,omitempty"` // The checksums of a coded fragment.
 	Push          *PushOrder             `protobuf:"bytes,22,opt,name=push,proto3" json:"push,omitempty"`                                        // With VOLUME_SCOPE_SITE.
+	IsPresync     bool                   `protobuf:"varint,23,opt,name=is_presync,json=isPresync,proto3" json:"is_presync,omitempty"`            // With VOLUME_SCOPE_NODE. See FragmentHeader.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2264,6 +2273,13 @@ func (x *StoreChunkRequest) GetPush() *PushOrder {
 		return x.Push
 	}
 	return nil
+}
+
+func (x *StoreChunkRequest) GetIsPresync() bool {
+	if x != nil {
+		return x.IsPresync
+	}
+	return false
 }
 
 type AcquireBandwidthRequest struct {
@@ -2864,7 +2880,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1f\n" +
 	"\vassembly_id\x18\x03 \x01(\x06R\n" +
 	"assemblyId\x12(\n" +
-	"\x04push\x18\x11 \x01(\v2\x14.shotfs.v1.PushOrderR\x04push\"\xf2\x02\n" +
+	"\x04push\x18\x11 \x01(\v2\x14.shotfs.v1.PushOrderR\x04push\"\x91\x03\n" +
 	"\x0eFragmentHeader\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -2881,7 +2897,9 @@ const file_volume_proto_rawDesc = "" +
 	" \x01(\fR\ffingerprints\x12&\n" +
 	"\x0foff_site_holder\x18\v \x01(\tR\roffSiteHolder\x12\x1f\n" +
 	"\vskips_store\x18\f \x01(\bR\n" +
-	"skipsStoreJ\x04\b\t\x10\n" +
+	"skipsStore\x12\x1d\n" +
+	"\n" +
+	"is_presync\x18\r \x01(\bR\tisPresyncJ\x04\b\t\x10\n" +
 	"\"z\n" +
 	"\x10FragmentResponse\x12\x1d\n" +
 	"\n" +
@@ -2977,7 +2995,7 @@ const file_volume_proto_rawDesc = "" +
 	"\bcontents\x18\x01 \x03(\fR\bcontents\"\x80\x01\n" +
 	"\x13DeleteChunksRequest\x121\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x19.shotfs.v1.DeletionTargetR\x06target\x126\n" +
-	"\tdeletions\x18\x02 \x03(\v2\x18.shotfs.v1.ChunkDeletionR\tdeletions\"\x80\x02\n" +
+	"\tdeletions\x18\x02 \x03(\v2\x18.shotfs.v1.ChunkDeletionR\tdeletions\"\x9f\x02\n" +
 	"\x11StoreChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12,\n" +
@@ -2985,7 +3003,9 @@ const file_volume_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bfragment\x18\x14 \x01(\rR\bfragment\x12%\n" +
 	"\x0efragment_table\x18\x15 \x01(\fR\rfragmentTable\x12(\n" +
-	"\x04push\x18\x16 \x01(\v2\x14.shotfs.v1.PushOrderR\x04push\"\xf8\x01\n" +
+	"\x04push\x18\x16 \x01(\v2\x14.shotfs.v1.PushOrderR\x04push\x12\x1d\n" +
+	"\n" +
+	"is_presync\x18\x17 \x01(\bR\tisPresync\"\xf8\x01\n" +
 	"\x17AcquireBandwidthRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x18\n" +
 	"\ainbound\x18\x02 \x01(\bR\ainbound\x12\x1d\n" +

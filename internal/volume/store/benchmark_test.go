@@ -41,7 +41,7 @@ func measurePuts(b *testing.B, s *Store, length, writerCount int) {
 		writers.Go(func() {
 			for count := startedCount.Add(1); count <= int64(b.N); count = startedCount.Add(1) {
 				start := time.Now()
-				if err := s.Put(Copy{Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: content.Table.Digest()}, content}); err != nil {
+				if err := s.Put(Copy{Info: Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: content.Table.Digest()}, Blocks: content}); err != nil {
 					b.Error(err)
 				}
 				latencies[count-1] = time.Since(start)

@@ -12,10 +12,11 @@ import (
 	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 )
 
-// A group ends at either limit, which bounds the latency of its first request.
+// A group ends at either limit, which bounds the latency of its first request. Pre-sync has its own, so that a full group does not starve it.
 const (
 	maxGroupRequestCount = 512
 	maxGroupSize         = 32 << 20
+	maxPresyncGroupSize  = 16 << 20
 )
 
 // A group below smallGroupSize costs mostly its sync, so such groups start at least
@@ -39,6 +40,8 @@ type request struct {
 	done         chan struct{}
 }
 
+func (r *request) isPresync() bool { return len(r.copies) > 0 && r.copies[0].IsPresync }
+
 // submitRequest waits for the commit of r. It erases the freed extents on the
 // caller's goroutine, so that a large deletion does not delay other commits.
 func (s *Store) submitRequest(r *request) error {
@@ -47,7 +50,11 @@ func (s *Store) submitRequest(r *request) error {
 	}
 	defer s.closeMutex.RUnlock()
 	r.done = make(chan struct{})
-	s.requests <- r
+	if r.isPresync() {
+		s.presyncRequests <- r
+	} else {
+		s.requests <- r
+	}
 	<-r.done
 	if r.err != nil {
 		return r.err
@@ -58,25 +65,60 @@ func (s *Store) submitRequest(r *request) error {
 // runCommitter is the only writer of records and of chunk, segment and state keys.
 func (s *Store) runCommitter() {
 	defer close(s.stopped)
-	for first := range s.requests {
+	var budget presyncBudget
+	for {
+		first := s.waitForRequest()
+		if first == nil {
+			return
+		}
 		startTime := time.Now()
 		s.groupStart.Store(&startTime)
 		g := s.newGroup()
-		err := g.addRequest(first)
-		for err == nil && len(s.requests) > 0 && len(g.requests) < maxGroupRequestCount && g.size < maxGroupSize {
-			err = g.addRequest(<-s.requests)
-		}
+		err := g.addQueuedRequests(first, &budget)
 		err = errors.Join(g.finishCommit(err), g.batch.Close())
 		s.groupStart.Store(nil)
+		budget.recordGroup(g.size, time.Since(startTime))
 		isConcurrent := len(g.requests) > 1 || len(s.requests) > 0 // A serial caller gains nothing by waiting.
 		for _, r := range g.requests {
 			r.err = cmp.Or(r.err, err)
 			close(r.done)
 		}
-		if isConcurrent && g.size < smallGroupSize {
+		if isConcurrent && g.size < smallGroupSize && len(s.presyncRequests) == 0 {
 			time.Sleep(smallGroupInterval - time.Since(startTime))
 		}
 	}
+}
+
+// waitForRequest prefers any request to one of pre-sync. It returns nil after Close, which waits for all requests.
+func (s *Store) waitForRequest() *request {
+	if len(s.requests) > 0 {
+		return <-s.requests
+	}
+	select {
+	case r := <-s.requests:
+		return r
+	case r := <-s.presyncRequests:
+		return r
+	}
+}
+
+// addQueuedRequests adds first, the queued requests, and then those of pre-sync that budget admits.
+func (g *group) addQueuedRequests(first *request, budget *presyncBudget) error {
+	err := g.addRequest(first)
+	var presyncBytes int64
+	if first.isPresync() {
+		presyncBytes = g.size
+	}
+	for err == nil && len(g.store.requests) > 0 && len(g.requests) < maxGroupRequestCount && g.size < maxGroupSize {
+		err = g.addRequest(<-g.store.requests)
+	}
+	urgentBytes := g.size - presyncBytes
+	budget.beginGroup(urgentBytes)
+	for err == nil && len(g.store.presyncRequests) > 0 && g.size-urgentBytes < min(budget.availableBytes, maxPresyncGroupSize) {
+		err = g.addRequest(<-g.store.presyncRequests)
+	}
+	budget.availableBytes -= g.size - urgentBytes
+	return err
 }
 
 // group is the requests that share one segment sync and one index batch.

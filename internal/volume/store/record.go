@@ -77,6 +77,8 @@ func (i Info) EncodeStamp() *pb.ChunkStamp {
 type Copy struct {
 	Info
 	core.Blocks
+	// IsPresync lets other requests overtake its Put.
+	IsPresync bool
 }
 
 // Deletion removes each copy of ID for whose stamp Condition holds. Evaluating

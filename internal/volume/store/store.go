@@ -59,18 +59,19 @@ type storeState struct {
 // naming it, durably, before it is erased. A committed extent is never reused. A new
 // record is acknowledged before its index entry is durable, because replayRecords finds it.
 type Store struct {
-	fileSystem  vfs.FS
-	directory   string
-	segmentSize int64
-	writeBuffer []byte // Owned by the committer.
-	index       *pebble.DB
-	version     atomic.Uint32 // The value of prefixVersion, once it is durable.
-	state       atomic.Pointer[storeState]
-	groupStart  atomic.Pointer[time.Time] // Nil between groups.
-	reads       readHistory
-	requests    chan *request
-	stopped     chan struct{}
-	closeMutex  sync.RWMutex // Shared by running operations. Close takes it and never releases it.
+	fileSystem      vfs.FS
+	directory       string
+	segmentSize     int64
+	writeBuffer     []byte // Owned by the committer.
+	index           *pebble.DB
+	version         atomic.Uint32 // The value of prefixVersion, once it is durable.
+	state           atomic.Pointer[storeState]
+	groupStart      atomic.Pointer[time.Time] // Nil between groups.
+	reads           readHistory
+	requests        chan *request
+	presyncRequests chan *request // Those that wait for the presyncBudget.
+	stopped         chan struct{}
+	closeMutex      sync.RWMutex // Shared by running operations. Close takes it and never releases it.
 	// holeMutex admits one punchHole at a time. Each holds its segment's inode lock, which
 	// appends need too, so a commit would otherwise wait for all that are queued in the kernel.
 	holeMutex sync.Mutex
@@ -97,13 +98,14 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 		return nil, fmt.Errorf("open the chunk index in %s: %w", directory, err)
 	}
 	s := &Store{
-		fileSystem:  fileSystem,
-		directory:   directory,
-		segmentSize: defaultSegmentSize,
-		writeBuffer: make([]byte, writeBufferSize),
-		index:       index,
-		requests:    make(chan *request, maxGroupRequestCount),
-		stopped:     make(chan struct{}),
+		fileSystem:      fileSystem,
+		directory:       directory,
+		segmentSize:     defaultSegmentSize,
+		writeBuffer:     make([]byte, writeBufferSize),
+		index:           index,
+		requests:        make(chan *request, maxGroupRequestCount),
+		presyncRequests: make(chan *request, maxGroupRequestCount),
+		stopped:         make(chan struct{}),
 	}
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the chunk store in %s: %w", directory, err), index.Close())

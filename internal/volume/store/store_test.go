@@ -30,7 +30,7 @@ const memoryDirectory = "/chunks"
 func newTestCopy(length int) Copy {
 	data := coretest.GenerateData(length)
 	table := core.ComputeChecksumTable(data)
-	return Copy{Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: table.Digest()}, core.Blocks{Table: table, Data: data}}
+	return Copy{Info: Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: table.Digest()}, Blocks: core.Blocks{Table: table, Data: data}}
 }
 
 func openStore(t testing.TB, fileSystem vfs.FS, directory string) *Store {
@@ -310,7 +310,7 @@ func TestSmallCopiesShareBlocksAndAreErasedIndividually(t *testing.T) {
 	}
 	zeros := make([]byte, 300)
 	table := core.ComputeChecksumTable(zeros)
-	copies[4] = Copy{Info{ID: core.NewChunkID(), Length: 300, Checksum: table.Digest()}, core.Blocks{Table: table, Data: zeros}}
+	copies[4] = Copy{Info: Info{ID: core.NewChunkID(), Length: 300, Checksum: table.Digest()}, Blocks: core.Blocks{Table: table, Data: zeros}}
 	copies[100], copies[200] = newTestCopy(recordAlignment), newTestCopy(recordAlignment-100)
 	require.NoError(t, s.Put(copies...))
 	require.InEpsilon(t, s.GetUsage().Bytes, getAllocatedBytes(), 0.15)
@@ -351,7 +351,7 @@ func TestFragmentsOfOneChunkAreSeparateCopies(t *testing.T) {
 	fragments, err := layout.Encode(whole.DescribeChunk(), whole.Blocks)
 	require.NoError(t, err)
 	for index, blocks := range fragments {
-		copies = append(copies, Copy{whole.omitFragment().addFragment(layout.GetFragment(index)), core.Blocks{Table: blocks.Table, Data: blocks.Data}})
+		copies = append(copies, Copy{Info: whole.omitFragment().addFragment(layout.GetFragment(index)), Blocks: core.Blocks{Table: blocks.Table, Data: blocks.Data}})
 	}
 	coretest.RequireKind(t, core.KindUnavailable, s.Put(copies...))
 	require.NoError(t, s.RaiseClusterVersion(core.ClusterVersion3))
