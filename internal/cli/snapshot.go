@@ -83,15 +83,21 @@ func resolveSnapshotDirectory(ctx context.Context, client siteClient, directoryP
 	return core.InodeID(resolved.Inode.GetId()), nil
 }
 
-// submitChange submits mutation on behalf of the user, who must own the directory unless the certificate is an administrator's.
-func (t snapshotTarget) submitChange(command *cobra.Command, mutation *pb.Mutation) error {
+// getDirectoryChanger returns the pb.Mutation.Caller for a change that only a directory's owner, or an administrator, may make.
+func getDirectoryChanger(command *cobra.Command, client siteClient) (*pb.Credentials, error) {
 	caller, err := getCallerCredentials(command.Context())
-	if err := cmp.Or(err, checkSnapshotPathWritable(command)); err != nil {
+	if err := cmp.Or(err, checkSnapshotPathWritable(command)); err != nil || client.meta.IsAdministrator() {
+		return nil, err
+	}
+	return caller.Encode(), nil
+}
+
+// submitChange submits mutation on behalf of the user.
+func (t snapshotTarget) submitChange(command *cobra.Command, mutation *pb.Mutation) (err error) {
+	if mutation.Caller, err = getDirectoryChanger(command, t.client); err != nil {
 		return err
 	}
-	if mutation.Durable = true; !t.client.meta.IsAdministrator() {
-		mutation.Caller = caller.Encode()
-	}
+	mutation.Durable = true
 	_, err = t.client.meta.Mutate(command.Context(), mutation)
 	return err
 }

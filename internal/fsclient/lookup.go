@@ -50,6 +50,13 @@ func (e *Entry) ID() core.InodeID { return core.InodeID(e.Inode.GetId()) }
 // Index returns a Raft index at or after which the entry was current, or zero if that is unknown.
 func (e *Entry) Index() uint64 { return e.index }
 
+// WithIndex returns a copy of e for a caller that knows it to have been current at index. With zero, an open reads it again.
+func (e *Entry) WithIndex(index uint64) *Entry {
+	copied := *e
+	copied.index = index
+	return &copied
+}
+
 // decodeEntry converts the answer to a lookup of link or to an inode query.
 func decodeEntry(link Link, answer *pb.Answer, index uint64) (*Entry, error) {
 	if err := core.DecodeError(answer.GetError()); err != nil {

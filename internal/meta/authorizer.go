@@ -89,6 +89,8 @@ func (a authorizer) checkQuery(query *pb.Query) error {
 		return a.checkChargedInode(request.GetUsage)
 	case *pb.Query_ListRetained:
 		return a.checkChargedInode(request.ListRetained.GetDirectory())
+	case *pb.Query_GetSealedTree:
+		return a.checkInodes(request.GetSealedTree)
 	case *pb.Query_GetPaths:
 		return a.checkInodes(request.GetPaths)
 	default:

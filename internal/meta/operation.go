@@ -74,6 +74,11 @@ func classifyOperation(mutation *pb.Mutation) (operationClass, []uint64) {
 		return classWrite, []uint64{operation.CreateSnapshot.GetDirectory()}
 	case *pb.Mutation_DeleteSnapshot:
 		return classWrite, []uint64{operation.DeleteSnapshot.GetDirectory()}
+	case *pb.Mutation_ChangeSeal:
+		if state := operation.ChangeSeal.GetState(); state == pb.SealState_SEAL_STATE_ACTIVE || state == pb.SealState_SEAL_STATE_WITHDRAWN {
+			return classInternal, nil
+		}
+		return classWrite, []uint64{operation.ChangeSeal.GetDirectory()}
 	case *pb.Mutation_SetLock:
 		if operation.SetLock.GetLock().GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE && !operation.SetLock.GetTest() {
 			return classWrite, []uint64{operation.SetLock.GetInode()}

@@ -35,7 +35,14 @@ func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
 	case *pb.Query_GetInode:
 		return e.answerWithInode(e.view.GetInode(core.InodeID(request.GetInode), withChunks))
 	case *pb.Query_List:
-		return listEntries(e.view.ListEntries, request.List, withChunks)
+		answer, err := listEntries(e.view.ListEntries, request.List, withChunks)
+		if err == nil && !withChunks && request.List.GetWithSectorCounts() {
+			err = e.view.CountListedSectors(answer.GetEntries())
+		}
+		return answer, err
+	case *pb.Query_GetSealedTree:
+		top, err := e.view.GetSealedTree(core.InodeID(request.GetSealedTree))
+		return &pb.Answer{Inode: top}, err
 	case *pb.Query_ListDeleted:
 		return listEntries(e.listDeletedEntries, request.ListDeleted, withChunks)
 	case *pb.Query_ListVersions:

@@ -36,10 +36,10 @@ func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duratio
 		return 0
 	}
 	if n.directory != nil {
-		return fs.startAttributeCachingLocked(n)
+		return max(fs.startAttributeCachingLocked(n), n.startSealedCaching())
 	}
 	if inode.GetType() != pb.FileType_FILE_TYPE_REGULAR {
-		return cacheTimeout
+		return max(cacheTimeout, n.startSealedCaching())
 	}
 	out.Blksize = maxRequestSize
 	if n.open != nil && n.open.shrinkingThread != 0 {
@@ -59,7 +59,7 @@ func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duratio
 		out.Size = version.GetSize()
 		out.Blocks += core.CountSectors(version)
 	}
-	return n.getFileAttributeTimeout()
+	return max(n.getFileAttributeTimeout(), n.startSealedCaching())
 }
 
 func countSectors(size uint64) uint64 { return (size + sectorSize - 1) / sectorSize }
@@ -78,7 +78,7 @@ func (fs *fileSystem) refreshAttributes(thread uint32, n *node, maxAge time.Dura
 	fs.mutex.Lock()
 	inode, isFresh := n.getAttributes(), n.getDraft() != nil || time.Since(n.attributesTime) < maxAge
 	fs.mutex.Unlock()
-	if isFresh {
+	if isFresh || fs.hasSealedAttributes(thread, n) {
 		return inode, nil
 	}
 	var grants attributeGrants
@@ -111,6 +111,9 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		}
 	}
 	fs.waitUntilUnblocked(n)
+	if n.directory != nil {
+		fs.seals.WaitForRecovery()
+	}
 	fs.runLocked(func() {
 		fs.countPermissionCheckLocked(input.Pid, n)
 		out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr))

@@ -8,14 +8,17 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/mount/control"
+	"github.com/tallowmere/shotfs/internal/mount/sealed"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // directoryHandle is an open directory. The offset of an entry is its index in listing, which
 // keeps every entry since the last rewind: listing again would shift the offsets that seekdir returns to.
 type directoryHandle struct {
-	node    *node
-	session *control.Session
+	node     *node
+	session  *control.Session
+	tree     *sealed.Tree // Nil unless the directory was sealed at the open.
+	isCached bool         // The kernel caches the listing.
 
 	mutex   sync.Mutex
 	listing listing
@@ -31,7 +34,8 @@ func (fs *fileSystem) getDirectoryHandle(id uint64) *directoryHandle {
 
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	n := fs.getNode(input.NodeId)
-	if status := fs.validateDirectory(input.Pid, n); !status.Ok() {
+	tree, status := fs.validateDirectoryOpen(input.Pid, n)
+	if !status.Ok() {
 		return status
 	}
 	fs.denials.RecordDirectoryOpen(input.Caller, input.Flags, n.id)
@@ -39,8 +43,8 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	defer fs.mutex.Unlock()
 	fs.endRetryLocked(input.Pid)
 	n.directory.handleCount++
-	out.Fh = fs.allocateIDLocked()
-	fs.directoryHandles[out.Fh] = &directoryHandle{node: n, session: fs.control.NewSession(controlDirectory{fs, n})}
+	out.Fh, out.OpenFlags = fs.allocateIDLocked(), fs.startListingCacheLocked(n, tree)
+	fs.directoryHandles[out.Fh] = &directoryHandle{node: n, tree: tree, isCached: out.OpenFlags != 0, session: fs.control.NewSession(controlDirectory{fs, n})}
 	return fuse.OK
 }
 
@@ -50,6 +54,9 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 	defer handle.mutex.Unlock()
 	if err := fs.seekDirectory(input.Pid, handle, input.Offset); err != nil {
 		return fs.reportError(input.Pid, "list", handle.node, err)
+	}
+	if handle.isCached && handle.tree.GetRemainingDuration() <= 0 { // The kernel reads a cached listing only if it has every page.
+		fs.seals.DropListing(handle.node.id)
 	}
 	for offset := input.Offset; offset < handle.listing.countEntries(); offset++ {
 		if !out.AddDirEntry(handle.listing.getEntry(offset)) {
@@ -70,7 +77,7 @@ func (fs *fileSystem) seekDirectory(thread uint32, handle *directoryHandle, offs
 		prefix = append(fs.listDotEntries(handle.node), fs.stages.ListRoots(handle.node.inode)...)
 	}
 	for handle.hasMore && offset >= handle.listing.countEntries() {
-		next := fs.takeNextPage(ctx, handle.node.inode, &handle.loader)
+		next := fs.takeHandlePage(ctx, handle)
 		if next.err != nil {
 			return next.err
 		}
@@ -94,6 +101,9 @@ func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	defer handle.mutex.Unlock()
 	handle.loader.stopLoading()
 	handle.session.Close()
+	if handle.isCached {
+		handle.tree.CountHandle(handle.node.id, -1)
+	}
 	fs.runLocked(func() {
 		handle.node.directory.handleCount--
 		delete(fs.directoryHandles, input.Fh)

@@ -95,6 +95,9 @@ func (fs *fileSystem) refreshForGetAttr(caller fuse.Caller, n *node) error {
 	}
 	request := walkRequest{directory: n}
 	current := fs.findWalk(caller.Pid, request)
+	if fs.hasSealedAttributes(caller.Pid, n) {
+		return nil
+	}
 	if isCurrent, err := fs.intents.LookUpEarly(caller, n.directory.intents, earlyResolver{fs, n}); isCurrent || err != nil {
 		return err
 	}

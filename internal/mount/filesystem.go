@@ -16,6 +16,7 @@
 //   - intent waits for the WAN without the kernel's directory lock.
 //   - lastclose decides whether a close saves.
 //   - pagecache keeps the kernel's pages and size of a file correct.
+//   - sealed lets the kernel cache sealed trees, the only place where it does cache the entries of files.
 //   - snapshotfs serves the directories .snapshots.
 //   - stage serves the private trees of `shotfs stage`, whose requests this package never sees.
 //
@@ -38,6 +39,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/intent"
 	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/mount/sealed"
 	"github.com/tallowmere/shotfs/internal/mount/selfaccess"
 	"github.com/tallowmere/shotfs/internal/mount/snapshotfs"
 	"github.com/tallowmere/shotfs/internal/mount/stage"
@@ -69,6 +71,7 @@ type fileSystem struct {
 	control   *control.Server
 	inspector *lastclose.Inspector
 	intents   *intent.Table
+	seals     *sealed.Table
 	stages    *stage.Table
 	tasks     *task.Table
 	denials   *task.DenialDetector

@@ -59,6 +59,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 
 func (fs *fileSystem) answerLookup(request entryRequest) fuse.Status {
 	request.walk = fs.findWalk(request.thread, walkRequest{request.parent, request.name})
+	if status, isAnswered := fs.lookUpSealedEntry(request); isAnswered {
+		return status
+	}
 	if status, isAnswered := fs.lookUpDelegatedDirectory(request); isAnswered {
 		return status
 	}

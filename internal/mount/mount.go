@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
 	"github.com/tallowmere/shotfs/internal/mount/pagecache"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/mount/sealed"
 	"github.com/tallowmere/shotfs/internal/mount/selfaccess"
 	"github.com/tallowmere/shotfs/internal/mount/stage"
 	"github.com/tallowmere/shotfs/internal/mount/task"
@@ -136,7 +137,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		return err
 	}
 	fs.mountPoint = target.path
-	server, err := target.newServer(fs.addSnapshots(fs.stages.NewRouter(fs.newRequestHandler())), *options)
+	server, err := target.newServer(fs.addSnapshots(fs.stages.NewRouter(sealFilter{fs.newRequestHandler(), fs})), *options)
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", fs.mountPoint, cmp.Or(mountpoint.CheckAvailable(), err))
 	}
@@ -146,6 +147,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 	}
 	fs.device, fs.entries = root.Device, fs.client.StartEntryCache(fs.delegations)
 	fs.tasks, fs.intents = task.NewTable(taskFiles{fs}), fs.newIntentTable()
+	fs.seals = sealed.NewTable(fs.ctx, fs.client.Meta(), server)
 	fs.inspector = lastclose.NewInspector(fs.ctx, &fs.mutex, &fs.scanner)
 	fs.denials, fs.control = fs.newDenialDetector(), fs.newControlServer()
 	fs.accessor = &selfaccess.Accessor{MountPoint: fs.mountPoint, DeviceDescriptors: selfaccess.FindDeviceDescriptors(), Notifier: server}

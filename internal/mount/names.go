@@ -26,6 +26,9 @@ func (fs *fileSystem) getInitialAttributes(parent *node, creator fuse.Owner, mod
 	if fs.readOnly {
 		return nil, errReadOnly
 	}
+	if err := fs.checkUnsealed(fs.ctx, parent); err != nil {
+		return nil, err
+	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return permission.NewInitialAttributes(parent.attributes, creator, mode, umask)

@@ -28,6 +28,7 @@ type node struct {
 	pages     atomic.Pointer[pagecache.Pages] // See getPages.
 
 	mirrorState mirrorState
+	seal        sealState
 
 	pendingEvents   uint32 // See notifyFileWatches.
 	isRaisingEvents bool

@@ -19,6 +19,7 @@ const (
 func (fs *fileSystem) watchForStalls(ctx context.Context) {
 	for core.Sleep(ctx, stallCheckInterval) == nil {
 		fs.runLocked(fs.checkForStallLocked)
+		fs.seals.Maintain()
 	}
 }
 
@@ -30,6 +31,7 @@ func (fs *fileSystem) checkForStallLocked() {
 	if max(now.Sub(previousTime), now.Round(0).Sub(previousTime.Round(0))) < minStallDuration { // The monotonic clock stops in a suspend.
 		return
 	}
+	fs.seals.RecoverFromStall()
 	for _, n := range fs.nodes {
 		if n.directory != nil && n.directory.cachedUntil.After(previousTime) {
 			n.directory.cachedUntil = now.Add(delegation.MaxRecallDuration)

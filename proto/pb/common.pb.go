@@ -623,6 +623,7 @@ type Inode struct {
 	SymlinkTarget []byte                 `protobuf:"bytes,12,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	OwnerSite     uint32                 `protobuf:"varint,13,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"` // The site that orders changes to this inode.
 	Parent        uint64                 `protobuf:"varint,14,opt,name=parent,proto3" json:"parent,omitempty"`                        // The containing directory; for a hard-linked file, one of them.
+	Seal          *Seal                  `protobuf:"bytes,130,opt,name=seal,proto3" json:"seal,omitempty"`                            // Of a directory that was ever sealed itself.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +754,13 @@ func (x *Inode) GetParent() uint64 {
 		return x.Parent
 	}
 	return 0
+}
+
+func (x *Inode) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
 }
 
 // Credentials is a core.Credentials on the wire.
@@ -1484,7 +1492,8 @@ var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
 	"\n" +
-	"\fcommon.proto\x12\tshotfs.v1\"\x9f\x01\n" +
+	"\fcommon.proto\x12\tshotfs.v1\x1a\n" +
+	"seal.proto\"\x9f\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
@@ -1524,7 +1533,7 @@ const file_common_proto_rawDesc = "" +
 	"\amachine\x18\x02 \x01(\fR\amachine\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb0\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd6\x03\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
@@ -1545,7 +1554,8 @@ const file_common_proto_rawDesc = "" +
 	"\x0esymlink_target\x18\f \x01(\fR\rsymlinkTarget\x12\x1d\n" +
 	"\n" +
 	"owner_site\x18\r \x01(\rR\townerSite\x12\x16\n" +
-	"\x06parent\x18\x0e \x01(\x04R\x06parent\"q\n" +
+	"\x06parent\x18\x0e \x01(\x04R\x06parent\x12$\n" +
+	"\x04seal\x18\x82\x01 \x01(\v2\x0f.shotfs.v1.SealR\x04seal\"q\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x02 \x03(\rR\x04gids\x12<\n" +
@@ -1653,6 +1663,7 @@ var file_common_proto_goTypes = []any{
 	(*ChunkDeletion)(nil),   // 17: shotfs.v1.ChunkDeletion
 	(*OfflineState)(nil),    // 18: shotfs.v1.OfflineState
 	(*FollowedSymlink)(nil), // 19: shotfs.v1.FollowedSymlink
+	(*Seal)(nil),            // 20: shotfs.v1.Seal
 }
 var file_common_proto_depIdxs = []int32{
 	4,  // 0: shotfs.v1.Version.chunks:type_name -> shotfs.v1.Chunk
@@ -1660,13 +1671,14 @@ var file_common_proto_depIdxs = []int32{
 	0,  // 2: shotfs.v1.Inode.type:type_name -> shotfs.v1.FileType
 	7,  // 3: shotfs.v1.Inode.xattrs:type_name -> shotfs.v1.Xattr
 	5,  // 4: shotfs.v1.Inode.version:type_name -> shotfs.v1.Version
-	10, // 5: shotfs.v1.Credentials.privileged_uids:type_name -> shotfs.v1.UidRange
-	1,  // 6: shotfs.v1.Lock.type:type_name -> shotfs.v1.LockType
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	20, // 5: shotfs.v1.Inode.seal:type_name -> shotfs.v1.Seal
+	10, // 6: shotfs.v1.Credentials.privileged_uids:type_name -> shotfs.v1.UidRange
+	1,  // 7: shotfs.v1.Lock.type:type_name -> shotfs.v1.LockType
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1674,6 +1686,7 @@ func file_common_proto_init() {
 	if File_common_proto != nil {
 		return
 	}
+	file_seal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

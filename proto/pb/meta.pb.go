@@ -522,6 +522,7 @@ type Query struct {
 	//	*Query_ListSnapshots
 	//	*Query_SnapshotsWithin
 	//	*Query_SnapshotUsage
+	//	*Query_GetSealedTree
 	Query          isQuery_Query `protobuf_oneof:"query"`
 	OmitChunks     bool          `protobuf:"varint,10,opt,name=omit_chunks,json=omitChunks,proto3" json:"omit_chunks,omitempty"`              // Versions come without their chunk lists.
 	AbridgesChunks bool          `protobuf:"varint,50,opt,name=abridges_chunks,json=abridgesChunks,proto3" json:"abridges_chunks,omitempty"`  // An inode with thousands of chunks may come without them.
@@ -703,6 +704,15 @@ func (x *Query) GetSnapshotUsage() *SnapshotUsageQuery {
 	return nil
 }
 
+func (x *Query) GetGetSealedTree() uint64 {
+	if x != nil {
+		if x, ok := x.Query.(*Query_GetSealedTree); ok {
+			return x.GetSealedTree
+		}
+	}
+	return 0
+}
+
 func (x *Query) GetOmitChunks() bool {
 	if x != nil {
 		return x.OmitChunks
@@ -795,6 +805,10 @@ type Query_SnapshotUsage struct {
 	SnapshotUsage *SnapshotUsageQuery `protobuf:"bytes,103,opt,name=snapshot_usage,json=snapshotUsage,proto3,oneof"` // Answer.snapshot_usage
 }
 
+type Query_GetSealedTree struct {
+	GetSealedTree uint64 `protobuf:"varint,130,opt,name=get_sealed_tree,json=getSealedTree,proto3,oneof"` // Answer.inode, if any: the id and seal of the nearest sealed directory at or above any name of the inode
+}
+
 func (*Query_Lookup) isQuery_Query() {}
 
 func (*Query_GetInode) isQuery_Query() {}
@@ -825,14 +839,17 @@ func (*Query_SnapshotsWithin) isQuery_Query() {}
 
 func (*Query_SnapshotUsage) isQuery_Query() {}
 
+func (*Query_GetSealedTree) isQuery_Query() {}
+
 type ListQuery struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Directory      uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	AfterName      []byte                 `protobuf:"bytes,2,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`                 // Exclusive; entries are in bytewise order.
-	Limit          uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                                         // At most core.MaxListCount.
-	WithAttributes bool                   `protobuf:"varint,4,opt,name=with_attributes,json=withAttributes,proto3" json:"with_attributes,omitempty"` // Otherwise each inode has only id and type.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Directory        uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	AfterName        []byte                 `protobuf:"bytes,2,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`                           // Exclusive; entries are in bytewise order.
+	Limit            uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                                                   // At most core.MaxListCount.
+	WithAttributes   bool                   `protobuf:"varint,4,opt,name=with_attributes,json=withAttributes,proto3" json:"with_attributes,omitempty"`           // Otherwise each inode has only id and type.
+	WithSectorCounts bool                   `protobuf:"varint,130,opt,name=with_sector_counts,json=withSectorCounts,proto3" json:"with_sector_counts,omitempty"` // With with_attributes and omit_chunks: each version has omitted_sector_count.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListQuery) Reset() {
@@ -889,6 +906,13 @@ func (x *ListQuery) GetLimit() uint32 {
 func (x *ListQuery) GetWithAttributes() bool {
 	if x != nil {
 		return x.WithAttributes
+	}
+	return false
+}
+
+func (x *ListQuery) GetWithSectorCounts() bool {
+	if x != nil {
+		return x.WithSectorCounts
 	}
 	return false
 }
@@ -2496,7 +2520,7 @@ const file_meta_proto_rawDesc = "" +
 	"has_quotas\x18Z \x01(\bR\thasQuotas\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xa7\a\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xd2\a\n" +
 	"\x05Query\x12)\n" +
 	"\x06lookup\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkH\x00R\x06lookup\x12\x1d\n" +
 	"\tget_inode\x18\x02 \x01(\x04H\x00R\bgetInode\x12*\n" +
@@ -2514,20 +2538,22 @@ const file_meta_proto_rawDesc = "" +
 	"\rlist_retained\x18[ \x01(\v2\x18.shotfs.v1.RetainedQueryH\x00R\flistRetained\x12'\n" +
 	"\x0elist_snapshots\x18e \x01(\x04H\x00R\rlistSnapshots\x12L\n" +
 	"\x10snapshots_within\x18f \x01(\v2\x1f.shotfs.v1.SnapshotsWithinQueryH\x00R\x0fsnapshotsWithin\x12F\n" +
-	"\x0esnapshot_usage\x18g \x01(\v2\x1d.shotfs.v1.SnapshotUsageQueryH\x00R\rsnapshotUsage\x12\x1f\n" +
+	"\x0esnapshot_usage\x18g \x01(\v2\x1d.shotfs.v1.SnapshotUsageQueryH\x00R\rsnapshotUsage\x12)\n" +
+	"\x0fget_sealed_tree\x18\x82\x01 \x01(\x04H\x00R\rgetSealedTree\x12\x1f\n" +
 	"\vomit_chunks\x18\n" +
 	" \x01(\bR\n" +
 	"omitChunks\x12'\n" +
 	"\x0fabridges_chunks\x182 \x01(\bR\x0eabridgesChunks\x12\x1a\n" +
 	"\bsnapshot\x18d \x01(\x04R\bsnapshot\x12'\n" +
 	"\x0fattributes_only\x18n \x01(\bR\x0eattributesOnlyB\a\n" +
-	"\x05query\"\x87\x01\n" +
+	"\x05query\"\xb6\x01\n" +
 	"\tListQuery\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +
 	"after_name\x18\x02 \x01(\fR\tafterName\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12'\n" +
-	"\x0fwith_attributes\x18\x04 \x01(\bR\x0ewithAttributes\":\n" +
+	"\x0fwith_attributes\x18\x04 \x01(\bR\x0ewithAttributes\x12-\n" +
+	"\x12with_sector_counts\x18\x82\x01 \x01(\bR\x10withSectorCounts\":\n" +
 	"\fResolveQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\fR\x05names\"L\n" +
@@ -2895,6 +2921,7 @@ func file_meta_proto_init() {
 		(*Query_ListSnapshots)(nil),
 		(*Query_SnapshotsWithin)(nil),
 		(*Query_SnapshotUsage)(nil),
+		(*Query_GetSealedTree)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -248,6 +248,7 @@ type Mutation struct {
 	//	*Mutation_DeleteSnapshot
 	//	*Mutation_FinishSnapshot
 	//	*Mutation_ReviewPreserved
+	//	*Mutation_ChangeSeal
 	Operation     isMutation_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -710,6 +711,15 @@ func (x *Mutation) GetReviewPreserved() *ReviewPreserved {
 	return nil
 }
 
+func (x *Mutation) GetChangeSeal() *ChangeSeal {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_ChangeSeal); ok {
+			return x.ChangeSeal
+		}
+	}
+	return nil
+}
+
 type isMutation_Operation interface {
 	isMutation_Operation()
 }
@@ -883,6 +893,10 @@ type Mutation_ReviewPreserved struct {
 	ReviewPreserved *ReviewPreserved `protobuf:"bytes,103,opt,name=review_preserved,json=reviewPreserved,proto3,oneof"`
 }
 
+type Mutation_ChangeSeal struct {
+	ChangeSeal *ChangeSeal `protobuf:"bytes,130,opt,name=change_seal,json=changeSeal,proto3,oneof"`
+}
+
 func (*Mutation_CommitFile) isMutation_Operation() {}
 
 func (*Mutation_CreateInode) isMutation_Operation() {}
@@ -966,6 +980,8 @@ func (*Mutation_DeleteSnapshot) isMutation_Operation() {}
 func (*Mutation_FinishSnapshot) isMutation_Operation() {}
 
 func (*Mutation_ReviewPreserved) isMutation_Operation() {}
+
+func (*Mutation_ChangeSeal) isMutation_Operation() {}
 
 type MutationResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3621,11 +3637,12 @@ var File_mutation_proto protoreflect.FileDescriptor
 
 const file_mutation_proto_rawDesc = "" +
 	"\n" +
-	"\x0emutation.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"f\n" +
+	"\x0emutation.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\n" +
+	"seal.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"f\n" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\x8f\x17\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xca\x17\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -3682,7 +3699,9 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0fcreate_snapshot\x18d \x01(\v2\x19.shotfs.v1.CreateSnapshotH\x00R\x0ecreateSnapshot\x12D\n" +
 	"\x0fdelete_snapshot\x18e \x01(\v2\x19.shotfs.v1.DeleteSnapshotH\x00R\x0edeleteSnapshot\x12D\n" +
 	"\x0ffinish_snapshot\x18f \x01(\v2\x19.shotfs.v1.FinishSnapshotH\x00R\x0efinishSnapshot\x12G\n" +
-	"\x10review_preserved\x18g \x01(\v2\x1a.shotfs.v1.ReviewPreservedH\x00R\x0freviewPreservedB\v\n" +
+	"\x10review_preserved\x18g \x01(\v2\x1a.shotfs.v1.ReviewPreservedH\x00R\x0freviewPreserved\x129\n" +
+	"\vchange_seal\x18\x82\x01 \x01(\v2\x15.shotfs.v1.ChangeSealH\x00R\n" +
+	"changeSealB\v\n" +
 	"\toperation\"\xc3\x02\n" +
 	"\x0eMutationResult\x12&\n" +
 	"\x05inode\x18\x01 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x12%\n" +
@@ -3979,16 +3998,17 @@ var file_mutation_proto_goTypes = []any{
 	(*DeleteSnapshot)(nil),       // 55: shotfs.v1.DeleteSnapshot
 	(*FinishSnapshot)(nil),       // 56: shotfs.v1.FinishSnapshot
 	(*ReviewPreserved)(nil),      // 57: shotfs.v1.ReviewPreserved
-	(*Inode)(nil),                // 58: shotfs.v1.Inode
-	(*Lock)(nil),                 // 59: shotfs.v1.Lock
-	(*Link)(nil),                 // 60: shotfs.v1.Link
-	(*Version)(nil),              // 61: shotfs.v1.Version
-	(*Chunk)(nil),                // 62: shotfs.v1.Chunk
-	(*Xattr)(nil),                // 63: shotfs.v1.Xattr
-	(FileType)(0),                // 64: shotfs.v1.FileType
-	(NodeState)(0),               // 65: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 66: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 67: shotfs.v1.Pin
+	(*ChangeSeal)(nil),           // 58: shotfs.v1.ChangeSeal
+	(*Inode)(nil),                // 59: shotfs.v1.Inode
+	(*Lock)(nil),                 // 60: shotfs.v1.Lock
+	(*Link)(nil),                 // 61: shotfs.v1.Link
+	(*Version)(nil),              // 62: shotfs.v1.Version
+	(*Chunk)(nil),                // 63: shotfs.v1.Chunk
+	(*Xattr)(nil),                // 64: shotfs.v1.Xattr
+	(FileType)(0),                // 65: shotfs.v1.FileType
+	(NodeState)(0),               // 66: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 67: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 68: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
@@ -4036,57 +4056,58 @@ var file_mutation_proto_depIdxs = []int32{
 	55, // 42: shotfs.v1.Mutation.delete_snapshot:type_name -> shotfs.v1.DeleteSnapshot
 	56, // 43: shotfs.v1.Mutation.finish_snapshot:type_name -> shotfs.v1.FinishSnapshot
 	57, // 44: shotfs.v1.Mutation.review_preserved:type_name -> shotfs.v1.ReviewPreserved
-	58, // 45: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	27, // 46: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	59, // 47: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	60, // 48: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 49: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	61, // 50: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	11, // 51: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	11, // 52: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	8,  // 53: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	2,  // 54: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	9,  // 55: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	8,  // 56: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	7,  // 57: shotfs.v1.CommitFile.writers:type_name -> shotfs.v1.Writer
-	6,  // 58: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
-	62, // 59: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
-	49, // 60: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
-	60, // 61: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	63, // 62: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 63: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	60, // 64: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	64, // 65: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	11, // 66: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	12, // 67: shotfs.v1.CreateEntries.inodes:type_name -> shotfs.v1.CreateInode
-	5,  // 68: shotfs.v1.CreateEntries.files:type_name -> shotfs.v1.CommitFile
-	20, // 69: shotfs.v1.CreateEntries.attributes:type_name -> shotfs.v1.SetAttributes
-	60, // 70: shotfs.v1.StagedTree.link:type_name -> shotfs.v1.Link
-	14, // 71: shotfs.v1.PublishTree.tree:type_name -> shotfs.v1.StagedTree
-	60, // 72: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	60, // 73: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	60, // 74: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	60, // 75: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	60, // 76: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	11, // 77: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	59, // 78: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	60, // 79: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	60, // 80: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	60, // 81: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	11, // 82: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	65, // 83: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	66, // 84: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	36, // 85: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	36, // 86: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	67, // 87: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	47, // 88: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	48, // 89: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	46, // 90: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	58, // 45: shotfs.v1.Mutation.change_seal:type_name -> shotfs.v1.ChangeSeal
+	59, // 46: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	27, // 47: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	60, // 48: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	61, // 49: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 50: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	62, // 51: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	11, // 52: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	11, // 53: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	8,  // 54: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	2,  // 55: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
+	9,  // 56: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	8,  // 57: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	7,  // 58: shotfs.v1.CommitFile.writers:type_name -> shotfs.v1.Writer
+	6,  // 59: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
+	63, // 60: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
+	49, // 61: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
+	61, // 62: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	64, // 63: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 64: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	61, // 65: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	65, // 66: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	11, // 67: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	12, // 68: shotfs.v1.CreateEntries.inodes:type_name -> shotfs.v1.CreateInode
+	5,  // 69: shotfs.v1.CreateEntries.files:type_name -> shotfs.v1.CommitFile
+	20, // 70: shotfs.v1.CreateEntries.attributes:type_name -> shotfs.v1.SetAttributes
+	61, // 71: shotfs.v1.StagedTree.link:type_name -> shotfs.v1.Link
+	14, // 72: shotfs.v1.PublishTree.tree:type_name -> shotfs.v1.StagedTree
+	61, // 73: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	61, // 74: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	61, // 75: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	61, // 76: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	61, // 77: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	11, // 78: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	60, // 79: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	61, // 80: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	61, // 81: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	61, // 82: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	11, // 83: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	66, // 84: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	67, // 85: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	36, // 86: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	36, // 87: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	68, // 88: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	47, // 89: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	48, // 90: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	46, // 91: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -4095,6 +4116,7 @@ func file_mutation_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_seal_proto_init()
 	file_snapshot_proto_init()
 	file_usage_proto_init()
 	file_mutation_proto_msgTypes[1].OneofWrappers = []any{
@@ -4140,6 +4162,7 @@ func file_mutation_proto_init() {
 		(*Mutation_DeleteSnapshot)(nil),
 		(*Mutation_FinishSnapshot)(nil),
 		(*Mutation_ReviewPreserved)(nil),
+		(*Mutation_ChangeSeal)(nil),
 	}
 	file_mutation_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}

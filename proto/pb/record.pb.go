@@ -1307,6 +1307,7 @@ type Effect struct {
 	//	*Effect_SetQuota
 	//	*Effect_RaiseSaveHorizon
 	//	*Effect_Snapshot
+	//	*Effect_SetSeal
 	Change isEffect_Change `protobuf_oneof:"change"`
 	// For remove_link and set_attributes: when the change's history entry expires, if it is the first of its inode.
 	HistoryExpiryTime int64 `protobuf:"varint,40,opt,name=history_expiry_time,json=historyExpiryTime,proto3" json:"history_expiry_time,omitempty"`
@@ -1647,6 +1648,15 @@ func (x *Effect) GetSnapshot() *SnapshotEffect {
 	return nil
 }
 
+func (x *Effect) GetSetSeal() *Seal {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_SetSeal); ok {
+			return x.SetSeal
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetHistoryExpiryTime() int64 {
 	if x != nil {
 		return x.HistoryExpiryTime
@@ -1793,6 +1803,10 @@ type Effect_Snapshot struct {
 	Snapshot *SnapshotEffect `protobuf:"bytes,100,opt,name=snapshot,proto3,oneof"`
 }
 
+type Effect_SetSeal struct {
+	SetSeal *Seal `protobuf:"bytes,130,opt,name=set_seal,json=setSeal,proto3,oneof"`
+}
+
 func (*Effect_Create) isEffect_Change() {}
 
 func (*Effect_SetAttributes) isEffect_Change() {}
@@ -1856,6 +1870,8 @@ func (*Effect_SetQuota) isEffect_Change() {}
 func (*Effect_RaiseSaveHorizon) isEffect_Change() {}
 
 func (*Effect_Snapshot) isEffect_Change() {}
+
+func (*Effect_SetSeal) isEffect_Change() {}
 
 // StagingEffect changes a directory that has no entry yet.
 type StagingEffect struct {
@@ -2694,7 +2710,8 @@ var File_record_proto protoreflect.FileDescriptor
 const file_record_proto_rawDesc = "" +
 	"\n" +
 	"\frecord.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\n" +
-	"meta.proto\x1a\x0emutation.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"\xa0\x05\n" +
+	"meta.proto\x1a\x0emutation.proto\x1a\n" +
+	"seal.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"\xa0\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12;\n" +
@@ -2782,7 +2799,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\x9c\x0f\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\xcb\x0f\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2826,7 +2843,8 @@ const file_record_proto_rawDesc = "" +
 	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12/\n" +
 	"\tset_quota\x18Z \x01(\v2\x10.shotfs.v1.QuotaH\x00R\bsetQuota\x12.\n" +
 	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizon\x127\n" +
-	"\bsnapshot\x18d \x01(\v2\x19.shotfs.v1.SnapshotEffectH\x00R\bsnapshot\x12.\n" +
+	"\bsnapshot\x18d \x01(\v2\x19.shotfs.v1.SnapshotEffectH\x00R\bsnapshot\x12-\n" +
+	"\bset_seal\x18\x82\x01 \x01(\v2\x0f.shotfs.v1.SealH\x00R\asetSeal\x12.\n" +
 	"\x13history_expiry_time\x18( \x01(\x03R\x11historyExpiryTime\x12,\n" +
 	"\x12has_foreign_parent\x18) \x01(\bR\x10hasForeignParentB\b\n" +
 	"\x06change\"k\n" +
@@ -2963,13 +2981,14 @@ var file_record_proto_goTypes = []any{
 	(*SetPrefetchPins)(nil),   // 45: shotfs.v1.SetPrefetchPins
 	(*Quota)(nil),             // 46: shotfs.v1.Quota
 	(*SnapshotEffect)(nil),    // 47: shotfs.v1.SnapshotEffect
-	(*Version)(nil),           // 48: shotfs.v1.Version
-	(*Chunk)(nil),             // 49: shotfs.v1.Chunk
-	(*Lock)(nil),              // 50: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 51: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 52: shotfs.v1.RequestId
-	(*SaveId)(nil),            // 53: shotfs.v1.SaveId
-	(*Error)(nil),             // 54: shotfs.v1.Error
+	(*Seal)(nil),              // 48: shotfs.v1.Seal
+	(*Version)(nil),           // 49: shotfs.v1.Version
+	(*Chunk)(nil),             // 50: shotfs.v1.Chunk
+	(*Lock)(nil),              // 51: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 52: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 53: shotfs.v1.RequestId
+	(*SaveId)(nil),            // 54: shotfs.v1.SaveId
+	(*Error)(nil),             // 55: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
@@ -3027,27 +3046,28 @@ var file_record_proto_depIdxs = []int32{
 	23, // 52: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
 	46, // 53: shotfs.v1.Effect.set_quota:type_name -> shotfs.v1.Quota
 	47, // 54: shotfs.v1.Effect.snapshot:type_name -> shotfs.v1.SnapshotEffect
-	38, // 55: shotfs.v1.StagingEffect.link:type_name -> shotfs.v1.Link
-	39, // 56: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	48, // 57: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	49, // 58: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	0,  // 59: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
-	38, // 60: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	50, // 61: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	51, // 62: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	32, // 63: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	52, // 64: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	28, // 65: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	53, // 66: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
-	53, // 67: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	50, // 68: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	54, // 69: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	42, // 70: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	48, // 55: shotfs.v1.Effect.set_seal:type_name -> shotfs.v1.Seal
+	38, // 56: shotfs.v1.StagingEffect.link:type_name -> shotfs.v1.Link
+	39, // 57: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	49, // 58: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	50, // 59: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	0,  // 60: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
+	38, // 61: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	51, // 62: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	52, // 63: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	32, // 64: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	53, // 65: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	28, // 66: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	54, // 67: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
+	54, // 68: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	51, // 69: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	55, // 70: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	42, // 71: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3059,6 +3079,7 @@ func file_record_proto_init() {
 	file_exclusion_proto_init()
 	file_meta_proto_init()
 	file_mutation_proto_init()
+	file_seal_proto_init()
 	file_snapshot_proto_init()
 	file_usage_proto_init()
 	file_record_proto_msgTypes[0].OneofWrappers = []any{
@@ -3112,6 +3133,7 @@ func file_record_proto_init() {
 		(*Effect_SetQuota)(nil),
 		(*Effect_RaiseSaveHorizon)(nil),
 		(*Effect_Snapshot)(nil),
+		(*Effect_SetSeal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

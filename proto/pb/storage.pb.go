@@ -74,6 +74,7 @@ type StoredInode struct {
 	ContentUsage  []uint64 `protobuf:"varint,90,rep,packed,name=content_usage,json=contentUsage,proto3" json:"content_usage,omitempty"` // See contentUsage in internal/meta/namespace.
 	Quota         *Quota   `protobuf:"bytes,91,opt,name=quota,proto3" json:"quota,omitempty"`
 	Author        *Author  `protobuf:"bytes,92,opt,name=author,proto3" json:"author,omitempty"` // Of the current version.
+	Seal          *Seal    `protobuf:"bytes,130,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +413,13 @@ func (x *StoredInode) GetQuota() *Quota {
 func (x *StoredInode) GetAuthor() *Author {
 	if x != nil {
 		return x.Author
+	}
+	return nil
+}
+
+func (x *StoredInode) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
 	}
 	return nil
 }
@@ -1253,6 +1261,7 @@ type StoredSettings struct {
 	SnapshotCount    uint64                 `protobuf:"varint,101,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	PendingSnapshots []uint64               `protobuf:"varint,102,rep,packed,name=pending_snapshots,json=pendingSnapshots,proto3" json:"pending_snapshots,omitempty"` // In ascending order.
 	HasQuotas        bool                   `protobuf:"varint,90,opt,name=has_quotas,json=hasQuotas,proto3" json:"has_quotas,omitempty"`                              // A quota has been set at some time.
+	HasSeals         bool                   `protobuf:"varint,130,opt,name=has_seals,json=hasSeals,proto3" json:"has_seals,omitempty"`                                // So has a seal.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1346,6 +1355,13 @@ func (x *StoredSettings) GetPendingSnapshots() []uint64 {
 func (x *StoredSettings) GetHasQuotas() bool {
 	if x != nil {
 		return x.HasQuotas
+	}
+	return false
+}
+
+func (x *StoredSettings) GetHasSeals() bool {
+	if x != nil {
+		return x.HasSeals
 	}
 	return false
 }
@@ -1803,7 +1819,8 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\x0emutation.proto\x1a\frecord.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"\xcb\r\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\x0emutation.proto\x1a\frecord.proto\x1a\n" +
+	"seal.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"\xf1\r\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1858,7 +1875,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x11excluded_versions\x18x \x01(\v2\x1b.shotfs.v1.ExcludedVersionsR\x10excludedVersions\x12#\n" +
 	"\rcontent_usage\x18Z \x03(\x04R\fcontentUsage\x12&\n" +
 	"\x05quota\x18[ \x01(\v2\x10.shotfs.v1.QuotaR\x05quota\x12)\n" +
-	"\x06author\x18\\ \x01(\v2\x11.shotfs.v1.AuthorR\x06authorB\x10\n" +
+	"\x06author\x18\\ \x01(\v2\x11.shotfs.v1.AuthorR\x06author\x12$\n" +
+	"\x04seal\x18\x82\x01 \x01(\v2\x0f.shotfs.v1.SealR\x04sealB\x10\n" +
 	"\x0e_staging_lease\"?\n" +
 	"\x11StoredRemovedLink\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x12\n" +
@@ -1929,7 +1947,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x11revocation_vector\x18y \x03(\x04R\x10revocationVector\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xd7\x02\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xf5\x02\n" +
 	"\x0eStoredSettings\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12%\n" +
 	"\x0einitial_format\x18\x0f \x01(\rR\rinitialFormat\x12\x1a\n" +
@@ -1940,7 +1958,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x0esnapshot_count\x18e \x01(\x04R\rsnapshotCount\x12+\n" +
 	"\x11pending_snapshots\x18f \x03(\x04R\x10pendingSnapshots\x12\x1d\n" +
 	"\n" +
-	"has_quotas\x18Z \x01(\bR\thasQuotas\"@\n" +
+	"has_quotas\x18Z \x01(\bR\thasQuotas\x12\x1c\n" +
+	"\thas_seals\x18\x82\x01 \x01(\bR\bhasSeals\"@\n" +
 	"\x0eStoredTrimMark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x8b\x02\n" +
@@ -2036,16 +2055,17 @@ var file_storage_proto_goTypes = []any{
 	(*ExcludedVersions)(nil),     // 25: shotfs.v1.ExcludedVersions
 	(*Quota)(nil),                // 26: shotfs.v1.Quota
 	(*Author)(nil),               // 27: shotfs.v1.Author
-	(*Inode)(nil),                // 28: shotfs.v1.Inode
-	(*Chunk)(nil),                // 29: shotfs.v1.Chunk
-	(*Version)(nil),              // 30: shotfs.v1.Version
-	(*Lease)(nil),                // 31: shotfs.v1.Lease
-	(*SiteInfo)(nil),             // 32: shotfs.v1.SiteInfo
-	(*Exclusion)(nil),            // 33: shotfs.v1.Exclusion
-	(*ChunkDeletion)(nil),        // 34: shotfs.v1.ChunkDeletion
-	(*InstallProgress)(nil),      // 35: shotfs.v1.InstallProgress
-	(*OfflineState)(nil),         // 36: shotfs.v1.OfflineState
-	(NodeState)(0),               // 37: shotfs.v1.NodeState
+	(*Seal)(nil),                 // 28: shotfs.v1.Seal
+	(*Inode)(nil),                // 29: shotfs.v1.Inode
+	(*Chunk)(nil),                // 30: shotfs.v1.Chunk
+	(*Version)(nil),              // 31: shotfs.v1.Version
+	(*Lease)(nil),                // 32: shotfs.v1.Lease
+	(*SiteInfo)(nil),             // 33: shotfs.v1.SiteInfo
+	(*Exclusion)(nil),            // 34: shotfs.v1.Exclusion
+	(*ChunkDeletion)(nil),        // 35: shotfs.v1.ChunkDeletion
+	(*InstallProgress)(nil),      // 36: shotfs.v1.InstallProgress
+	(*OfflineState)(nil),         // 37: shotfs.v1.OfflineState
+	(NodeState)(0),               // 38: shotfs.v1.NodeState
 }
 var file_storage_proto_depIdxs = []int32{
 	23, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
@@ -2057,31 +2077,32 @@ var file_storage_proto_depIdxs = []int32{
 	25, // 6: shotfs.v1.StoredInode.excluded_versions:type_name -> shotfs.v1.ExcludedVersions
 	26, // 7: shotfs.v1.StoredInode.quota:type_name -> shotfs.v1.Quota
 	27, // 8: shotfs.v1.StoredInode.author:type_name -> shotfs.v1.Author
-	4,  // 9: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
-	28, // 10: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
-	29, // 11: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
-	8,  // 12: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
-	30, // 13: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
-	31, // 14: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
-	32, // 15: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
-	19, // 16: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
-	33, // 17: shotfs.v1.StoredSite.exclusions:type_name -> shotfs.v1.Exclusion
-	12, // 18: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
-	34, // 19: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
-	33, // 20: shotfs.v1.StoredGarbage.exclusions:type_name -> shotfs.v1.Exclusion
-	34, // 21: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
-	20, // 22: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	21, // 23: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	35, // 24: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
-	36, // 25: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
-	22, // 26: shotfs.v1.StoredLocalState.partial_garbage_cursors:type_name -> shotfs.v1.StoredLocalState.PartialGarbageCursorsEntry
-	29, // 27: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
-	37, // 28: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	28, // 9: shotfs.v1.StoredInode.seal:type_name -> shotfs.v1.Seal
+	4,  // 10: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
+	29, // 11: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
+	30, // 12: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
+	8,  // 13: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
+	31, // 14: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
+	32, // 15: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
+	33, // 16: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
+	19, // 17: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
+	34, // 18: shotfs.v1.StoredSite.exclusions:type_name -> shotfs.v1.Exclusion
+	12, // 19: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
+	35, // 20: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
+	34, // 21: shotfs.v1.StoredGarbage.exclusions:type_name -> shotfs.v1.Exclusion
+	35, // 22: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
+	20, // 23: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	21, // 24: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	36, // 25: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
+	37, // 26: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
+	22, // 27: shotfs.v1.StoredLocalState.partial_garbage_cursors:type_name -> shotfs.v1.StoredLocalState.PartialGarbageCursorsEntry
+	30, // 28: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
+	38, // 29: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -2093,6 +2114,7 @@ func file_storage_proto_init() {
 	file_exclusion_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
+	file_seal_proto_init()
 	file_snapshot_proto_init()
 	file_usage_proto_init()
 	file_storage_proto_msgTypes[0].OneofWrappers = []any{}

@@ -99,6 +99,8 @@ func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 		t.setHolder(node, change.SetHolder)
 	case *pb.Effect_SettleDeparture:
 		t.settleDeparture(node, effect)
+	case *pb.Effect_SetSeal:
+		t.setSeal(node, change.SetSeal)
 	case *pb.Effect_SetQuota:
 		t.setQuota(node, change.SetQuota)
 	case *pb.Effect_SetOwner:

@@ -211,7 +211,7 @@ func (v *View) exportInode(node *inode, withChunks bool) *pb.Inode {
 	exported := &pb.Inode{
 		Id: node.id, Type: node.Type, Mode: node.Mode, Uid: node.Uid, Gid: node.Gid, LinkCount: node.getLinkCount(),
 		AccessTime: node.AccessTime, ModifyTime: node.getModifyTime(), ChangeTime: node.ChangeTime,
-		Xattrs: node.Xattrs, SymlinkTarget: node.SymlinkTarget, OwnerSite: uint32(v.getObject(node).Owner), Parent: node.Parent,
+		Xattrs: node.Xattrs, SymlinkTarget: node.SymlinkTarget, OwnerSite: uint32(v.getObject(node).Owner), Parent: node.Parent, Seal: node.Seal,
 	}
 	if node.isRegular() {
 		exported.Version = node.getVersion()

@@ -136,6 +136,9 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 		p.planExpireVersions(operation.ExpireVersions)
 	case *pb.Mutation_CreateSnapshot, *pb.Mutation_FinishSnapshot, *pb.Mutation_DeleteSnapshot, *pb.Mutation_ReviewPreserved:
 		return p.planSnapshotMutation(mutation)
+	case *pb.Mutation_ChangeSeal:
+		p.caller = mutation.GetCaller()
+		return p.planChangeSeal(operation.ChangeSeal)
 	case *pb.Mutation_PurgeVersions:
 		return p.planPurgeVersions(mutation)
 	case *pb.Mutation_BackfillUsage:

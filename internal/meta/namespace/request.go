@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -58,12 +59,12 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 	return nil
 }
 
-// planClientChange is planOperation with what applies to every record of a client: the quotas and the author.
+// planClientChange is planOperation with what applies to every record of a client: the seals, the quotas and the author.
 func (p *planner) planClientChange(mutation *pb.Mutation) error {
 	if err := p.planOperation(mutation); err != nil {
 		return err
 	}
-	if err := p.checkQuotas(); err != nil {
+	if err := cmp.Or(p.checkSeals(), p.checkQuotas()); err != nil {
 		p.backlog = nil
 		return err
 	}

@@ -112,6 +112,9 @@ func (r *Replicator) Submit(ctx context.Context, mutation *pb.Mutation) (result 
 	if mutation.GetCreateSnapshot() != nil {
 		return r.createSnapshot(ctx, mutation)
 	}
+	if mutation.GetChangeSeal() != nil {
+		return r.changeSeal(ctx, mutation)
+	}
 	timeout := limitTimeout(ctx, time.Duration(r.options.Endpoint.Config().SaveTimeout))
 	if !mutation.GetDurable() {
 		return r.submitToEngine(ctx, mutation, timeout)

@@ -158,6 +158,8 @@ func (s *changeSet) addMutation(mutation *pb.Mutation) {
 		s.addInode(operation.LinkEntry.GetInode())
 	case *pb.Mutation_SetAttributes:
 		s.addInode(operation.SetAttributes.GetInode())
+	case *pb.Mutation_ChangeSeal:
+		s.addInode(operation.ChangeSeal.GetDirectory())
 	case *pb.Mutation_RestoreVersion:
 		s.addInode(operation.RestoreVersion.GetInode())
 	case *pb.Mutation_RestoreEntry:

@@ -1,0 +1,5 @@
+package simulation
+
+import "testing"
+
+func TestSealSeeds(t *testing.T) { runSeeds(t, RunSealSeed) }
