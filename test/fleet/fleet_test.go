@@ -112,6 +112,7 @@ func TestFarmOfUnequalSitesReportsWhereItsTimeWent(t *testing.T) {
 	require.NoError(t, p.writeReport(&report, outputs), &report)
 	for _, pattern := range []string{
 		`4 of 4 volume machines`, `Saved 16 frames`, `frame save at lon +14 +0 `, `re-render delivery +2 +0 `, `saving +3 `, `lon client +2 of 2 `, `van-client-0 .* verifying`,
+		`EXPIRY LAG.*\nlon +[0-9.]+, `,
 	} {
 		require.Regexp(t, pattern, report.String())
 	}
@@ -131,6 +132,8 @@ func TestExamplePlansLoad(t *testing.T) {
 	_, err := loadExample("studio.yaml", 0)
 	require.NoError(t, err)
 	_, err = loadExample("ruled-shots.yaml", 200)
+	require.NoError(t, err)
+	_, err = loadExample("small-files.yaml", 92)
 	require.NoError(t, err)
 	_, err = loadExample("real-peak.yaml", 250)
 	require.ErrorContains(t, err, "251 machines, but 250 hosts")

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/devtools/bench"
 	"github.com/tallowmere/shotfs/internal/devtools/history/workload"
 )
 
@@ -80,15 +81,14 @@ func (p *plan) runMachine(ctx context.Context, address string, startTime time.Ti
 		}
 	}
 	var tasks taskGroup
+	runs := m.schedulePhases(startTime)
 	if m.isFirstClient() && m.siteIndex == 0 && (!p.IsMainJobOnly || p.Policy != "") {
-		tasks.startTask("policy", func() error { return m.applyPolicy(ctx) })
+		tasks.startTask("policy", func() error { return m.applyPolicy(ctx, runs) })
 	}
-	for _, current := range p.Phases {
-		loadTime := addDuration(startTime, current.Setup)
-		if sleepUntil(ctx, startTime) == nil {
-			phaseRun{m, current, loadTime}.startTasks(ctx, &tasks)
+	for _, run := range runs {
+		if sleepUntil(ctx, addDuration(run.loadTime, -run.Setup)) == nil {
+			run.startTasks(ctx, &tasks)
 		}
-		startTime = addDuration(loadTime, current.Duration+current.Audit)
 	}
 	err = tasks.waitForTasks()
 	slog.Info("all phases have ended")
@@ -96,6 +96,14 @@ func (p *plan) runMachine(ctx context.Context, address string, startTime time.Ti
 		<-ctx.Done()
 	}
 	return err
+}
+
+func (m *machine) schedulePhases(startTime time.Time) (runs []phaseRun) {
+	for _, current := range m.Phases {
+		runs = append(runs, phaseRun{m, current, addDuration(startTime, current.Setup)})
+		startTime = addDuration(startTime, current.Setup+current.Duration+current.Audit)
+	}
+	return runs
 }
 
 func (m *machine) isServer() bool { return nodeRoles[m.role] != "" }
@@ -124,9 +132,12 @@ func (m *machine) listDaemons() (daemons []*daemon) {
 	return daemons
 }
 
-func (m *machine) applyPolicy(ctx context.Context) error {
+func (m *machine) applyPolicy(ctx context.Context, runs []phaseRun) error {
 	path := filepath.Join(m.outputDirectory, "policy.yaml")
 	rules := cmp.Or(m.Policy, strings.ReplaceAll(workload.Policy, config.BucketName, m.site)) // The cluster has no bucket.
+	for _, run := range runs {
+		rules = strings.ReplaceAll(rules, "${"+run.Name+"}", bench.FormatRunDirectory(uint64(run.loadTime.Unix())))
+	}
 	if err := os.WriteFile(path, []byte(rules), 0o644); err != nil {
 		return err
 	}
@@ -150,6 +161,9 @@ func (r phaseRun) startTasks(ctx context.Context, tasks *taskGroup) {
 		return
 	}
 	startTask("metrics", func() error { return r.storeMetrics(ctx) })
+	if r.role == roleVoter {
+		startTask("backlog", func() error { return r.storeBacklog(ctx) })
+	}
 	if r.index < r.ProfiledCount {
 		startTask("profile", func() error { return r.storeProfiles(ctx) })
 	}

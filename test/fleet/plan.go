@@ -38,7 +38,7 @@ const (
 	productName = "shotfs-product"
 )
 
-// plan is plan.yaml with the inventory. real-peak.yaml, ruled-shots.yaml and studio.yaml explain its keys.
+// plan is plan.yaml with the inventory. real-peak.yaml, ruled-shots.yaml, small-files.yaml and studio.yaml explain its keys.
 type plan struct {
 	Topology         devcluster.Topology       `yaml:"topology"`
 	MachineCounts    map[string]map[string]int `yaml:"machines"` // By site and role.

@@ -61,6 +61,8 @@ func (p *plan) writeReport(output io.Writer, outputsDirectories ...string) (fail
 				addSection("steps of the chunks' saves", steps, err)
 			}
 		}
+		backlogs, err := p.readBacklogReport(current, found.findPaths(current.Name, backlogFileName))
+		addSection("backlogs of placement and expiry", backlogs, err)
 		if !p.IsMainJobOnly {
 			report, err := p.checkHistories(found.findPaths(current.Name, "history"), found.findPaths(current.Name, faultsFileName))
 			addSection("history", report, err)

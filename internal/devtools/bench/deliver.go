@@ -155,12 +155,15 @@ func RunDeliverWorker(ctx context.Context, target Target, options DeliverOptions
 	return run.buildResult(renderDuration), ctx.Err()
 }
 
+// FormatRunDirectory returns the name of the directory that holds a run's files. The runID of workers is their start, in Unix seconds.
+func FormatRunDirectory(runID uint64) string { return fmt.Sprintf("bench-%016x", runID) }
+
 func newDeliverRun(target Target, options DeliverOptions, worker Worker) *deliverRun {
 	r := &deliverRun{target: target, options: options, worker: worker, nameIndex: worker.Index, id: rand.Uint64()}
 	if !worker.StartTime.IsZero() {
 		r.id = uint64(worker.StartTime.Unix())
 	}
-	r.directory = fmt.Sprintf("bench-%016x", r.id)
+	r.directory = FormatRunDirectory(r.id)
 	for _, recorder := range []*latencyRecorder{&r.frameSave, &r.frameClose, &r.closeOverFloor, &r.task, &r.lookup, &r.listing, &r.longListing, &r.audit} {
 		recorder.timeout = options.Timeout
 	}

@@ -18,6 +18,8 @@ type FarmOptions struct {
 	ReadsEverywhere bool `json:"reads_everywhere"`
 	// Every second delivered render repeats a shot that was delivered at least RerenderDelay earlier, unless that is zero.
 	RerenderDelay time.Duration `json:"rerender_delay_nanoseconds"`
+	// RerendersAll extends that to the renders that are not delivered, so half of all saves replace a frame.
+	RerendersAll bool `json:"rerenders_all,omitempty"`
 	// The final verification reads one shot in AuditPeriod.
 	AuditPeriod int `json:"audit_period"`
 }
@@ -56,7 +58,8 @@ func (p renderPlan) countRenders() int {
 // getRender returns the frames of the render with the given index.
 func (p renderPlan) getRender(index int) frameRange {
 	render := frameRange{Count: min(p.shotFrameCount, p.frameCount-index*p.shotFrameCount), Generation: 1}
-	if earlier := index - p.countRerenderPeriods()*p.ReadPeriod; p.RerenderDelay > 0 && index%(2*p.ReadPeriod) == p.ReadPeriod && earlier >= 0 {
+	isRepeated := p.RerenderDelay > 0 && index/p.ReadPeriod%2 == 1 && (p.RerendersAll || index%p.ReadPeriod == 0)
+	if earlier := index - p.countRerenderPeriods()*p.ReadPeriod; isRepeated && earlier >= 0 {
 		index, render.Generation = earlier, rerenderGeneration
 	}
 	render.First = frameID{Sequence: p.sequenceIndex, Number: index * p.shotFrameCount}

@@ -113,6 +113,17 @@ func TestFarmRunsInOneProcess(t *testing.T) {
 	})
 }
 
+func TestRerenderAllRepeatsEachEarlierShotOnce(t *testing.T) {
+	plan := renderPlan{FarmOptions: FarmOptions{ReadPeriod: 5, RerenderDelay: 20 * time.Second, RerendersAll: true}, framesPerSecond: 1, frameCount: 200, shotFrameCount: 2}
+	generations := map[frameID]uint64{}
+	for index := range plan.countRenders() {
+		render := plan.getRender(index)
+		require.Equal(t, generations[render.First]+1, render.Generation, "render %d", index)
+		generations[render.First]++
+	}
+	require.Len(t, generations, 55) // Of 100 renders. The first period of re-renders has no shot that is old enough.
+}
+
 func TestDeliveryTurnsHaveNoGaps(t *testing.T) {
 	for _, delay := range []time.Duration{0, time.Second, 20 * time.Second} {
 		plan := renderPlan{FarmOptions: FarmOptions{ReadPeriod: 2, RerenderDelay: delay}, framesPerSecond: 1, frameCount: 100, shotFrameCount: 2}

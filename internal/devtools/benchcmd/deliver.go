@@ -46,6 +46,7 @@ Mixes:
 	flags.IntVar(&options.Farm.ReadPeriod, "read-period", options.Farm.ReadPeriod, "in the farm mix, deliver one of this `NUMBER` of shots")
 	flags.BoolVar(&options.Farm.ReadsEverywhere, "read-everywhere", false, "in the farm mix, deliver a shot to every other site instead of one")
 	flags.Var((*config.Duration)(&options.Farm.RerenderDelay), "rerender-after", "in the farm mix, re-render every second delivered shot after this time; 0s for never")
+	flags.BoolVar(&options.Farm.RerendersAll, "rerender-all", false, "in the farm mix, also re-render the shots that are not delivered")
 	flags.IntVar(&options.Farm.AuditPeriod, "verify-period", options.Farm.AuditPeriod, "in the farm mix, finally verify one of this `NUMBER` of shots")
 	flags.IntVar(&options.PresyncSiteCount, "presync", 0, "saturate the first site's links to its `NUMBER` farthest sites with a pre-sync")
 	flags.StringVar(&options.Kill, "kill", "", "kill this `NODE` halfway: leader, follower or volume")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
@@ -24,6 +25,8 @@ const (
 type expiryScan struct {
 	startTime, endTime int64
 	isSelected         expirySelector
+	// lag, unless nil, follows the age of the entries that the scan submits.
+	lag prometheus.Gauge
 	// foreignPageInterval is the pause after a page without an entry to submit.
 	foreignPageInterval time.Duration
 }
@@ -35,9 +38,16 @@ type expiryScanResult struct {
 	skippedCount       int
 }
 
+func (s expiryScan) recordLag(lag time.Duration) {
+	if s.lag != nil {
+		s.lag.Set(lag.Seconds())
+	}
+}
+
 func selectAllExpiries(*namespace.View, namespace.Expiry) (bool, error) { return true, nil }
 
 func (c *Collector) expireDueVersions(ctx context.Context) error {
+	defer expiryLag.Reset()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.expireRecentVersions(ctx) })
 	group.Go(func() error { return c.expireOverdueVersions(ctx) })
@@ -47,9 +57,10 @@ func (c *Collector) expireDueVersions(ctx context.Context) error {
 func (c *Collector) expireRecentVersions(ctx context.Context) error {
 	var resumeTime int64
 	var rewindTime time.Time
+	lag := expiryLag.WithLabelValues("recent")
 	return repeatPass(ctx, func(ctx context.Context) error {
 		now := time.Now()
-		scan := expiryScan{startTime: resumeTime, endTime: now.UnixNano(), isSelected: selectAllExpiries, foreignPageInterval: expiryPageInterval}
+		scan := expiryScan{startTime: resumeTime, endTime: now.UnixNano(), isSelected: selectAllExpiries, lag: lag, foreignPageInterval: expiryPageInterval}
 		isRewound := !now.Before(rewindTime)
 		if isRewound {
 			scan.startTime = now.Add(-recentDuration).UnixNano()
@@ -65,7 +76,7 @@ func (c *Collector) expireRecentVersions(ctx context.Context) error {
 
 // expireOverdueVersions finds what came due before this term, what the first scan fell behind on, and what has changed its owner.
 func (c *Collector) expireOverdueVersions(ctx context.Context) error {
-	scan := expiryScan{isSelected: selectAllExpiries, foreignPageInterval: expiryPageInterval}
+	scan := expiryScan{isSelected: selectAllExpiries, lag: expiryLag.WithLabelValues("overdue"), foreignPageInterval: expiryPageInterval}
 	return repeatPass(ctx, func(ctx context.Context) error {
 		scan.endTime = time.Now().Add(-recentDuration).UnixNano()
 		result, err := c.submitExpiries(ctx, scan)

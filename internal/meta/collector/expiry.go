@@ -44,11 +44,16 @@ func (c *Collector) submitExpiries(ctx context.Context, scan expiryScan) (result
 		pause := scan.foreignPageInterval
 		if err == nil && len(versions) > 0 {
 			isOwned := func(expiry namespace.Expiry) bool { return expiry.Owner == c.site }
-			pause, result.firstSubmittedTime = expiryPageInterval, cmp.Or(result.firstSubmittedTime, page[slices.IndexFunc(page, isOwned)].Time)
+			dueTime := page[slices.IndexFunc(page, isOwned)].Time
+			pause, result.firstSubmittedTime = expiryPageInterval, cmp.Or(result.firstSubmittedTime, dueTime)
+			scan.recordLag(time.Since(time.Unix(0, dueTime)))
 			_, err = c.options.Submit(ctx, &pb.Mutation{Operation: &pb.Mutation_ExpireVersions{ExpireVersions: &pb.ExpireVersions{Versions: versions}}})
 			submittedExpiries.Add(float64(len(versions)))
 		}
 		if err != nil || len(page) < expiryPageSize {
+			if result.firstSubmittedTime == 0 {
+				scan.recordLag(0)
+			}
 			return result, err
 		}
 		after = page[len(page)-1]

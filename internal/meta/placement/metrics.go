@@ -12,6 +12,9 @@ var (
 	queuedFiles = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "shotfs_placement_queued_files", Help: "Files in the in-memory queue of a class.",
 	}, []string{"class"})
+	feedLag = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shotfs_placement_feed_lag_records", Help: "Applied records that placement had not read after its latest page of the change feed.",
+	})
 	walkedFiles = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_placement_walked_files_total", Help: "Files and directories evaluated by tree walks.",
 	})
