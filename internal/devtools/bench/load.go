@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -20,6 +21,8 @@ type schedule struct {
 	startTime time.Time
 	duration  time.Duration
 	timeout   time.Duration // Of each operation, from its scheduled start.
+	// concurrency, unless zero, replaces maxConcurrentOperations for operations that block no thread.
+	concurrency int64
 }
 
 // runOperations starts perSecond operations a second and returns once all have ended.
@@ -27,7 +30,7 @@ type schedule struct {
 func (s schedule) runOperations(ctx context.Context, perSecond float64, operation func(ctx context.Context, index int, scheduledTime time.Time)) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	slots := semaphore.NewWeighted(maxConcurrentOperations)
+	slots := semaphore.NewWeighted(cmp.Or(s.concurrency, maxConcurrentOperations))
 	for index := range int(math.Round(perSecond * s.duration.Seconds())) {
 		scheduledTime := s.startTime.Add(time.Duration(float64(index) / perSecond * float64(time.Second)))
 		if sleepUntil(ctx, scheduledTime) != nil || slots.Acquire(ctx, 1) != nil {

@@ -22,8 +22,16 @@ const coldLookupsPerSecond = 100
 
 // NamespaceOptions describes the namespace workload.
 type NamespaceOptions struct {
-	FileCount uint64   `json:"file_count"`
-	Phases    []string `json:"phases"` // Of ListNamespacePhases.
+	FileCount uint64 `json:"file_count"`
+	// ChunkCount is the number of chunks of each file, loaded or committed.
+	ChunkCount uint64 `json:"chunk_count"`
+	// CommitsPerSecond is the rate of the phase "commits".
+	CommitsPerSecond float64 `json:"commits_per_second"`
+	// MemoryLimit, unless zero, is the memory_limit of every meta node.
+	MemoryLimit config.Size `json:"memory_limit,omitempty"`
+	// EvictsTables keeps the loaded tables out of the kernel's page cache, as in a namespace that is far larger than memory.
+	EvictsTables bool     `json:"evicts_tables,omitempty"`
+	Phases       []string `json:"phases"` // Of ListNamespacePhases.
 	// Load is one round of the main job. A phase runs rounds until its action has finished.
 	Load DeliverOptions `json:"load"`
 	// ReportProgress is called with the name of each step.
@@ -47,6 +55,10 @@ func RunNamespace(ctx context.Context, target Target, options NamespaceOptions) 
 	if target.DevCluster == nil || len(target.Sites) < 2 || options.FileCount > studio.MaxFileCount {
 		return nil, core.Errorf(core.KindInvalid, "the namespace workload needs a dev cluster of at least 2 sites, and at most %d files", uint64(studio.MaxFileCount))
 	}
+	if options.ChunkCount < 1 || options.ChunkCount > studio.MaxChunkCount || !(options.CommitsPerSecond > 0 && options.CommitsPerSecond*options.Load.Duration.Seconds() <= maxOperationCount) {
+		return nil, core.Errorf(core.KindInvalid, "files have %d chunks and the commit rate is %g/s, expected 1 to %d chunks and 1 to %d commits in a round",
+			options.ChunkCount, options.CommitsPerSecond, studio.MaxChunkCount, maxOperationCount)
+	}
 	for _, name := range options.Phases {
 		if namespaceActions[name] == nil {
 			return nil, core.Errorf(core.KindInvalid, "phase %q is not one of %v", name, ListNamespacePhases())
@@ -61,11 +73,15 @@ func RunNamespace(ctx context.Context, target Target, options NamespaceOptions) 
 		target: target, cluster: target.DevCluster, options: options, endpoint: endpoint,
 		tree: studio.NewTree(options.FileCount), site: endpoint.Config().Sites[0],
 	}
+	r.tree.ChunkCount = options.ChunkCount
 	r.report = &NamespaceReport{Target: target, Offered: options, FileCount: r.tree.GetFileCount()}
 	r.meta = metaclient.New(endpoint, r.site.ID, metaclient.Options{})
 	defer r.meta.Close()
 	if err := r.loadTree(ctx); err != nil {
 		return nil, fmt.Errorf("load the tree: %w", err)
+	}
+	if options.EvictsTables {
+		defer r.startEvictingTables(ctx)()
 	}
 	for _, name := range options.Phases {
 		if err := r.runPhase(ctx, name); err != nil {
@@ -80,6 +96,9 @@ func (r *namespaceRun) loadTree(ctx context.Context) error {
 	loader, startTime := treeLoader{target: r.target, cluster: r.cluster, tree: r.tree, meta: r.meta}, time.Now()
 	for _, site := range r.cluster.Config().Sites {
 		r.tree.Sites = append(r.tree.Sites, site.ID)
+	}
+	if err := r.setMemoryLimit(); err != nil {
+		return err
 	}
 	if err := loader.loadMetaNodes(ctx); err != nil {
 		return err

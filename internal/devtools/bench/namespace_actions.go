@@ -29,6 +29,7 @@ const (
 // namespaceActions has what each phase does beside the main job. An action returns its figures as text.
 var namespaceActions = map[string]func(*namespaceRun, context.Context) (string, error){
 	"steady":  func(*namespaceRun, context.Context) (string, error) { return "no action", nil },
+	"commits": (*namespaceRun).commitFiles,
 	"survey":  (*namespaceRun).surveyTree,
 	"restart": (*namespaceRun).restartLeader,
 	"replica": (*namespaceRun).joinReplica,

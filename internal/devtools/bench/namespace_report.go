@@ -15,6 +15,7 @@ type NamespaceReport struct {
 	LoadSeconds  float64                `json:"load_seconds"`
 	StartSeconds float64                `json:"start_seconds"` // Of the whole loaded cluster, mounts included.
 	Phases       []NamespacePhaseReport `json:"phases"`
+	Commits      *LatencySummary        `json:"commits,omitempty"` // Of the last phase "commits", with their lookups.
 
 	loadErr error
 }
@@ -32,6 +33,9 @@ func (r *NamespaceReport) listRows() (rows []latencyRow) {
 	for _, phase := range r.Phases {
 		rows = append(rows, latencyRow{phase.Name + ": publish", phase.Publish}, latencyRow{phase.Name + ": cold lookup", phase.ColdLookup})
 	}
+	if r.Commits != nil {
+		rows = append(rows, latencyRow{"commits: lookup and commit", *r.Commits})
+	}
 	return rows
 }
 
@@ -42,7 +46,7 @@ func (r *NamespaceReport) CheckResults() error {
 
 // WriteText prints the report, with tab-separated columns.
 func (r *NamespaceReport) WriteText(writer io.Writer) {
-	fmt.Fprintf(writer, "%d sites, %d files without chunk bytes, %.0f frames/min offered\n", len(r.Target.Sites), r.FileCount, r.Offered.Load.FramesPerMinute)
+	fmt.Fprintf(writer, "%d sites, %d files of %d chunks without their bytes, %.0f frames/min offered\n", len(r.Target.Sites), r.FileCount, r.Offered.ChunkCount, r.Offered.Load.FramesPerMinute)
 	fmt.Fprintf(writer, "loaded in %.1f s, %.1f bytes per file; the cluster started in %.1f s\n", r.LoadSeconds, float64(r.DiskBytes)/float64(r.FileCount), r.StartSeconds)
 	for _, phase := range r.Phases {
 		fmt.Fprintf(writer, "%s: %s; largest meta node %d MiB resident\n", phase.Name, phase.Result, phase.PeakResidentBytes>>20)

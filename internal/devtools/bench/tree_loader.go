@@ -106,7 +106,7 @@ func (l *treeLoader) loadVolumes(ctx context.Context, directory *peers.Directory
 func (l *treeLoader) loadVolume(ctx context.Context, directory *peers.Directory, peer *peers.Peer) error {
 	err := volume.LoadStoppedVolume(peer.Node, func(yield func(core.ChunkID, core.Blocks) bool) {
 		for index := range l.tree.GetFileCount() {
-			id := l.tree.GetChunkID(index)
+			id := l.tree.GetChunkID(index, 0)
 			isHolder := slices.Index(directory.Rank(peer.Node.Site, id), peer) < core.SiteCopyCount
 			if ctx.Err() != nil || isHolder && !yield(core.ChunkID(id), l.tree.GenerateContent(index)) {
 				return

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/consensus"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // pairsPerTable gives tables of 2 to 40 MB, like those that compactions write.
@@ -25,6 +26,9 @@ const pairsPerTable = 500_000
 
 // maxExistingBytes bounds the state that a load holds in memory.
 const maxExistingBytes = 1 << 20
+
+// totalsExtension marks the tables that a store takes only if its own totals are complete. Otherwise a backfill follows.
+const totalsExtension = ".totals"
 
 // encodeFunc returns the pair with the given rank in one key range.
 type encodeFunc func(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error)
@@ -36,23 +40,64 @@ func (t *Tree) encodeInode(encoder *namespace.BulkEncoder, rank uint64) (key, va
 
 func (t *Tree) encodeEntry(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error) {
 	n := t.getNodeByEntry(rank)
-	key, value = encoder.EncodeEntry(t.getInodeID(n), n.getType(), t.getLink(n))
-	return key, value, nil
+	return encoder.EncodeEntry(t.getInodeID(n), n.getType(), t.getLink(n), n.getCreationTime())
 }
 
 func (t *Tree) encodeChunk(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error) {
-	index := t.chunkOrder.getIndex(rank)
-	return encoder.EncodeChunk(t.getInodeID(node{levelFrame, index}), t.GetChunkID(index))
+	fileIndex, chunkIndex := t.chunkOrder.getIndex(rank/t.ChunkCount), rank%t.ChunkCount
+	return encoder.EncodeChunk(t.getInodeID(node{levelFrame, fileIndex}), t.GetChunkID(fileIndex, chunkIndex), chunkIndex*core.MaxChunkSize)
+}
+
+func (t *Tree) encodeExtent(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error) {
+	file := t.getNodeByInode(t.countNodesAbove(levelFrame) + rank/(t.ChunkCount-1))
+	return encoder.EncodeExtent(t.getInodeID(file), t.buildChunk(file, 1+rank%(t.ChunkCount-1)))
+}
+
+func (t *Tree) encodeTotals(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error) {
+	directory := t.getNodeByInode(rank)
+	key, value = encoder.EncodeTotals(t.getInodeID(directory), t.directoryTotals[directory.level][directory.index])
+	return key, value, nil
+}
+
+// computeTotals fills directoryTotals, on all processors.
+func (t *Tree) computeTotals(ctx context.Context) error {
+	for level := range t.directoryTotals {
+		t.directoryTotals[level] = make([]namespace.BulkTotals, t.nodeCounts[level])
+	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for index := 0; index < len(t.directoryTotals[levelVersion]) && ctx.Err() == nil; index++ {
+		workers.Go(func() error {
+			for offset := range FilesPerDirectory {
+				stored := &pb.StoredInode{Type: pb.FileType_FILE_TYPE_REGULAR}
+				namespace.SetBulkContent(stored, t.buildChunks(node{levelFrame, uint64(index*FilesPerDirectory + offset)}))
+				t.directoryTotals[levelVersion][index].AddInode(stored)
+			}
+			return nil
+		})
+	}
+	err := errors.Join(workers.Wait(), ctx.Err())
+	for level := levelVersion; level > levelRoot; level-- {
+		for index, below := range t.directoryTotals[level] {
+			parent := &t.directoryTotals[level-1][node{level, uint64(index)}.getParent().index]
+			parent.AddInode(&pb.StoredInode{Type: pb.FileType_FILE_TYPE_DIRECTORY})
+			parent.AddTotals(below)
+		}
+	}
+	return err
 }
 
 // WriteTables writes the tree as sorted tables with disjoint key ranges, on all processors, and returns their paths.
 func (t *Tree) WriteTables(ctx context.Context, directory string) (paths []string, err error) {
+	if err := t.computeTotals(ctx); err != nil {
+		return nil, err
+	}
 	writerOptions := consensus.NewTableOptions()
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(runtime.GOMAXPROCS(0))
-	writeRange := func(encode encodeFunc, pairCount uint64) {
+	writeRange := func(extension string, encode encodeFunc, pairCount uint64) {
 		for first := uint64(0); first < pairCount; first += pairsPerTable {
-			path := filepath.Join(directory, fmt.Sprintf("%06d.sst", len(paths)))
+			path := filepath.Join(directory, fmt.Sprintf("%06d%s", len(paths), extension))
 			paths = append(paths, path)
 			writers.Go(func() error {
 				if err := ctx.Err(); err != nil {
@@ -62,9 +107,11 @@ func (t *Tree) WriteTables(ctx context.Context, directory string) (paths []strin
 			})
 		}
 	}
-	writeRange(t.encodeInode, t.countNodesAbove(levelCount))
-	writeRange(t.encodeEntry, t.countNodesAbove(levelCount))
-	writeRange(t.encodeChunk, t.GetFileCount())
+	writeRange(".inodes", t.encodeInode, t.countNodesAbove(levelCount))
+	writeRange(".entries", t.encodeEntry, t.countNodesAbove(levelCount))
+	writeRange(".chunks", t.encodeChunk, t.GetFileCount()*t.ChunkCount)
+	writeRange(".extents", t.encodeExtent, t.GetFileCount()*(t.ChunkCount-1))
+	writeRange(totalsExtension, t.encodeTotals, t.countNodesAbove(levelFrame))
 	return paths, writers.Wait()
 }
 
@@ -88,8 +135,18 @@ func writeTable(path string, options sstable.WriterOptions, encode encodeFunc, f
 // IngestTables adds hard links to the tables at paths to database, which must
 // already have the tree's root: replaying its creation afterwards would fail.
 func (t *Tree) IngestTables(ctx context.Context, database *pebble.DB, paths []string) error {
-	if _, err := namespace.NewView(database).GetInode(core.InodeID(t.FirstInodes[0]), false); err != nil {
+	view := namespace.NewView(database)
+	if _, err := view.GetInode(core.InodeID(t.FirstInodes[0]), false); err != nil {
 		return fmt.Errorf("find /%s in the flushed state: %w", RootName, err)
+	}
+	hasTotals, err := view.IsUsageComplete()
+	if err == nil && hasTotals {
+		err = t.addToRootTotals(view, database)
+	} else {
+		paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return filepath.Ext(path) == totalsExtension })
+	}
+	if err != nil {
+		return err
 	}
 	links := make([]string, len(paths))
 	for index, path := range paths {
@@ -98,12 +155,20 @@ func (t *Tree) IngestTables(ctx context.Context, database *pebble.DB, paths []st
 			return err
 		}
 	}
-	return ingestIntoLastLevel(ctx, database, links)
+	return ingestIntoLastLevel(ctx, database, links, hasTotals)
+}
+
+func (t *Tree) addToRootTotals(view *namespace.View, database *pebble.DB) error {
+	key, value, err := new(namespace.BulkEncoder).EncodeRootTotals(view, t.directoryTotals[levelRoot][0])
+	if err != nil {
+		return err
+	}
+	return database.Set(key, value, pebble.NoSync)
 }
 
 // ingestIntoLastLevel empties database during the ingestion. Otherwise the tables would
 // enter level 0, and compactions would replace each hard link with a private copy.
-func ingestIntoLastLevel(ctx context.Context, database *pebble.DB, paths []string) error {
+func ingestIntoLastLevel(ctx context.Context, database *pebble.DB, paths []string, keepsTotals bool) error {
 	if size := database.Metrics().Total().TablesSize; size > maxExistingBytes {
 		return core.Errorf(core.KindInvalid, "the store has %d bytes, expected a new one of at most %d", size, maxExistingBytes)
 	}
@@ -113,7 +178,7 @@ func ingestIntoLastLevel(ctx context.Context, database *pebble.DB, paths []strin
 	}
 	existing := map[string][]byte{}
 	for valid := iterator.First(); valid; valid = iterator.Next() {
-		if !namespace.IsUsageKey(iterator.Key()) {
+		if keepsTotals || !namespace.IsUsageKey(iterator.Key()) {
 			existing[string(iterator.Key())] = slices.Clone(iterator.Value())
 		}
 	}

@@ -25,7 +25,7 @@ type testSites struct {
 	request   pb.RequestId
 }
 
-func openTestSites(t testing.TB, tree *Tree) *testSites {
+func openTestSites(t testing.TB, tree *Tree, version core.ClusterVersion) *testSites {
 	s := &testSites{t: t, tree: tree, databases: map[core.SiteID]*pebble.DB{}, machines: map[core.SiteID]*namespace.Machine{}}
 	tree.Sites = []core.SiteID{1, 2}
 	for _, site := range tree.Sites {
@@ -33,7 +33,7 @@ func openTestSites(t testing.TB, tree *Tree) *testSites {
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, database.Close()) })
 		s.databases[site], s.machines[site] = database, namespace.NewMachine(site)
-		bootstrap := &pb.BootstrapCommand{Sites: []*pb.SiteInfo{{Id: 1, Name: "lon"}, {Id: 2, Name: "van"}}}
+		bootstrap := &pb.BootstrapCommand{Sites: []*pb.SiteInfo{{Id: 1, Name: "lon"}, {Id: 2, Name: "van"}}, ClusterVersion: version}
 		s.applyCommand(site, &pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: bootstrap}})
 	}
 	lease := s.applyMutation(1, 0, &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{}}}).GetLease()
@@ -65,10 +65,13 @@ func (s *testSites) commitNode(n node) {
 	s.request.Sequence++
 	mutation := &pb.Mutation{RequestId: &s.request, Origin: uint32(s.tree.getSite(n, 0))}
 	mutation.Operation = &pb.Mutation_CreateInode{CreateInode: &pb.CreateInode{Link: link, Inode: id, Type: stored.Type, Attributes: attributes}}
-	if chunk := stored.GetFirstExtent().GetChunk(); chunk != nil {
-		chunk.New = true
+	if n.level == levelFrame {
+		chunks := s.tree.buildChunks(n)
+		for _, chunk := range chunks {
+			chunk.New = true
+		}
 		mutation.Operation = &pb.Mutation_CommitFile{CommitFile: &pb.CommitFile{
-			Inode: id, Link: link, Version: &pb.Version{Id: stored.VersionId, Size: stored.Size, Chunks: []*pb.Chunk{chunk}},
+			Inode: id, Link: link, Version: &pb.Version{Id: stored.VersionId, Size: stored.Size, Chunks: chunks},
 			InitialAttributes: attributes, Attributes: &pb.AttributeChange{ModifyTime: &stored.ModifyTime},
 		}}
 	}
@@ -89,8 +92,15 @@ func (s *testSites) computeFinalHash() [32]byte {
 }
 
 func TestLoadedStateEqualsCommittedState(t *testing.T) {
+	t.Run("one chunk, without totals", func(t *testing.T) { compareLoadedState(t, 1, core.ClusterVersion4) })
+	t.Run("four chunks, with totals", func(t *testing.T) { compareLoadedState(t, 4, core.MaxClusterVersion) })
+}
+
+func compareLoadedState(t *testing.T, chunkCount uint64, version core.ClusterVersion) {
+	t.Parallel()
 	tree := NewTree(12_000)
-	committed, loaded := openTestSites(t, tree), openTestSites(t, tree)
+	tree.ChunkCount = chunkCount
+	committed, loaded := openTestSites(t, tree, version), openTestSites(t, tree, version)
 	for rank := range tree.countNodesAbove(levelCount) {
 		committed.commitNode(tree.getNodeByEntry(rank))
 	}
@@ -101,6 +111,12 @@ func TestLoadedStateEqualsCommittedState(t *testing.T) {
 	loaded.commitNode(node{})
 	require.NoError(t, tree.IngestTables(t.Context(), loaded.databases[1], paths))
 	levels := loaded.databases[1].Metrics().Levels
+	hasTotals, err := namespace.NewView(loaded.databases[1]).IsUsageComplete()
+	require.NoError(t, err)
+	require.Equal(t, version >= core.ClusterVersion5, hasTotals)
+	if !hasTotals {
+		paths = paths[:len(paths)-1]
+	}
 	require.EqualValues(t, len(paths), levels[len(levels)-1].TablesIngested)
 
 	require.Equal(t, committed.computeFinalHash(), loaded.computeFinalHash())
@@ -109,7 +125,7 @@ func TestLoadedStateEqualsCommittedState(t *testing.T) {
 // BenchmarkExportState measures one stream of a state transfer at its source, in bytes of tables.
 func BenchmarkExportState(b *testing.B) {
 	tree := NewTree(1_000_000)
-	sites := openTestSites(b, tree)
+	sites := openTestSites(b, tree, 0)
 	sites.commitNode(node{})
 	paths, err := tree.WriteTables(b.Context(), b.TempDir())
 	require.NoError(b, err)

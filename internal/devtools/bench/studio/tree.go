@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -32,6 +33,10 @@ const (
 	RootName = "studio"
 	// MaxFileCount keeps the products of a permutation within 64 bits.
 	MaxFileCount = 4_000_000_000
+	// MaxChunkCount bounds Tree.ChunkCount.
+	MaxChunkCount = 64
+	// FilesPerDirectory is the number of files in each directory that has any. Their indexes are consecutive.
+	FilesPerDirectory = 120
 
 	// inodesPerLease is at most the size of a lease's inode range.
 	inodesPerLease = 1 << 24
@@ -46,12 +51,12 @@ const (
 var (
 	departments = [...]string{"anim", "comp", "fx", "lighting", "plate"}
 	// siblingCounts is the number of nodes of each level that share a parent.
-	siblingCounts = [levelCount]uint64{1, 10_000, 30, 40, uint64(len(departments)), 8, 120}
+	siblingCounts = [levelCount]uint64{1, 10_000, 30, 40, uint64(len(departments)), 8, FilesPerDirectory}
 	startTime     = time.Date(2024, time.January, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 )
 
 // Tree is a pure function from a node to its name and attributes, so any part
-// of any table can be generated in key order, in parallel and in constant memory.
+// of any table can be generated in key order, in parallel. Only the totals of its directories take memory.
 type Tree struct {
 	// FirstInodes has the first inode of each of GetLeaseCount leases, ascending. The first is the root's.
 	FirstInodes []uint64
@@ -60,6 +65,11 @@ type Tree struct {
 	// Locations hold every chunk of an imported tree. It is empty for any other.
 	Locations core.LocationSet
 
+	// ChunkCount is the number of chunks of each file. It is 1 in a new tree, and must stay so in an imported one.
+	ChunkCount uint64
+
+	// directoryTotals has, for each level, what is below each directory. WriteTables computes it.
+	directoryTotals       [levelFrame][]namespace.BulkTotals
 	nodeCounts            [levelCount]uint64
 	taskOrder, chunkOrder permutation
 	importedFileSize      uint64
@@ -89,7 +99,7 @@ func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divi
 
 // NewTree returns a tree of fileCount files, rounded up to whole directories, and to at least one.
 func NewTree(fileCount uint64) *Tree {
-	t := &Tree{}
+	t := &Tree{ChunkCount: 1}
 	fileCount = divideRoundingUp(max(fileCount, 1), siblingCounts[levelFrame]) * siblingCounts[levelFrame]
 	t.nodeCounts[levelFrame] = fileCount
 	for level := levelFrame; level > levelRoot; level-- {
@@ -168,12 +178,44 @@ func (t *Tree) getInodeID(n node) uint64 {
 	return t.FirstInodes[rank/inodesPerLease] + rank%inodesPerLease
 }
 
-// GetChunkID returns a random ID in the file's own slice of the ID space.
-func (t *Tree) GetChunkID(fileIndex uint64) []byte {
-	random, sliceSize := rand.NewPCG(fileIndex, levelCount), math.MaxUint64/t.GetFileCount()
-	id := binary.BigEndian.AppendUint64(make([]byte, 0, len(core.ChunkID{})), t.chunkOrder.getRank(fileIndex)*sliceSize+random.Uint64()%sliceSize)
+// GetChunkID returns a random ID in the chunk's own slice of the ID space. The slices of one file are adjacent, as the IDs of one save are.
+func (t *Tree) GetChunkID(fileIndex, chunkIndex uint64) []byte {
+	random, sliceSize := rand.NewPCG(fileIndex, levelCount+chunkIndex<<8), math.MaxUint64/t.GetFileCount()/t.ChunkCount
+	rank := t.chunkOrder.getRank(fileIndex)*t.ChunkCount + chunkIndex
+	id := binary.BigEndian.AppendUint64(make([]byte, 0, len(core.ChunkID{})), rank*sliceSize+random.Uint64()%sliceSize)
 	return binary.BigEndian.AppendUint64(id, random.Uint64())
 }
+
+// buildChunk returns a full chunk, except for a file's last.
+func (t *Tree) buildChunk(file node, chunkIndex uint64) *pb.Chunk {
+	random := rand.NewPCG(file.index, levelCount+3+chunkIndex<<8)
+	chunk := &pb.Chunk{
+		Id: t.GetChunkID(file.index, chunkIndex), Offset: chunkIndex * core.MaxChunkSize, Length: core.MaxChunkSize, Checksum: random.Uint64(),
+		Locations: uint64(core.NewLocationSet(t.getSite(file, 0).Location(), t.getSite(file, 1).Location())),
+	}
+	if t.Locations != 0 {
+		chunk.Length, chunk.Checksum, chunk.Locations = uint32(t.importedFileSize), t.GenerateContent(file.index).Table.Digest(), uint64(t.Locations)
+	} else if chunkIndex == t.ChunkCount-1 {
+		chunk.Length = uint32(1 + random.Uint64()%core.MaxChunkSize)
+	}
+	return chunk
+}
+
+func (t *Tree) buildChunks(file node) []*pb.Chunk {
+	chunks := make([]*pb.Chunk, t.ChunkCount)
+	for index := range chunks {
+		chunks[index] = t.buildChunk(file, uint64(index))
+	}
+	return chunks
+}
+
+// GetOwner returns the site that owns the directory of the file with the given index.
+func (t *Tree) GetOwner(fileIndex uint64) core.SiteID {
+	return t.getSite(node{levelFrame, fileIndex}, 0)
+}
+
+// GetLink returns the name of the file with the given index.
+func (t *Tree) GetLink(fileIndex uint64) *pb.Link { return t.getLink(node{levelFrame, fileIndex}) }
 
 func (n node) getParent() node { return node{n.level - 1, n.index / siblingCounts[n.level]} }
 
@@ -258,15 +300,8 @@ func (t *Tree) buildInode(n node) *pb.StoredInode {
 		return stored
 	}
 	random := rand.NewPCG(n.index, levelFrame)
-	stored.VersionNumber, stored.VersionId, stored.Origin, stored.Size = 1, random.Uint64()|1, uint32(site), 1+random.Uint64()%core.MaxChunkSize
+	stored.VersionId, stored.Origin = random.Uint64()|1, uint32(site)
 	stored.ModifyTime -= int64(random.Uint64() % uint64(time.Second))
-	stored.FirstExtent = &pb.StoredExtent{FirstVersion: 1, Chunk: &pb.Chunk{
-		Id: t.GetChunkID(n.index), Length: uint32(stored.Size), Checksum: random.Uint64(),
-		Locations: uint64(core.NewLocationSet(site.Location(), t.getSite(n, 1).Location())),
-	}}
-	if chunk := stored.FirstExtent.Chunk; t.Locations != 0 {
-		stored.Size, chunk.Length = t.importedFileSize, uint32(t.importedFileSize)
-		chunk.Checksum, chunk.Locations = t.GenerateContent(n.index).Table.Digest(), uint64(t.Locations)
-	}
+	namespace.SetBulkContent(stored, t.buildChunks(n))
 	return stored
 }
