@@ -23,6 +23,7 @@ const (
 
 // followChanges offers every inode that a record changes, in stream order, from the stored position.
 func (r *reconciler) followChanges(ctx context.Context) error {
+	defer feedLag.Set(0)
 	feed := changeFeed{reconciler: r, reconciledPolicy: &pb.PolicyEffect{}}
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { feed.vector = checkpoint.GetFeedVector() })
 	if err := r.readLocalValue(reconciledPolicyKey, feed.reconciledPolicy); err != nil {
@@ -88,7 +89,16 @@ func (c *changeFeed) processPage(view *namespace.View) error {
 		c.vector = c.vector.With(core.SiteID(record.GetSite()), record.GetPosition())
 	}
 	c.hasMoreRecords = len(records) > 0 && !c.vector.Covers(applied)
+	c.recordLag(applied)
 	return nil
+}
+
+func (c *changeFeed) recordLag(applied core.Vector) {
+	var recordCount uint64
+	for site, position := range applied {
+		recordCount += position - min(position, c.vector.Get(core.SiteID(site)))
+	}
+	feedLag.Set(float64(recordCount))
 }
 
 func (c *changeFeed) countSavedVersions(record *pb.Record) {

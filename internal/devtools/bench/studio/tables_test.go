@@ -36,6 +36,8 @@ func openTestSites(t testing.TB, tree *Tree, version core.ClusterVersion) *testS
 		bootstrap := &pb.BootstrapCommand{Sites: []*pb.SiteInfo{{Id: 1, Name: "lon"}, {Id: 2, Name: "van"}}, ClusterVersion: version}
 		s.applyCommand(site, &pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: bootstrap}})
 	}
+	// A site's first record changes the settings, so the second site emits one whether or not it commits files.
+	s.applyMutation(2, 0, &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{}}})
 	lease := s.applyMutation(1, 0, &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{}}}).GetLease()
 	tree.FirstInodes, s.request.Lease = []uint64{lease.GetFirstInode()}, lease.GetId()
 	return s
