@@ -187,7 +187,8 @@ func ingestIntoLastLevel(ctx context.Context, database *pebble.DB, paths []strin
 	}
 	start, end := []byte{0}, []byte{0xff}
 	// An excise that overlaps the memtable is asynchronous, and the ingestion would queue behind it.
-	err = errors.Join(database.Flush(), database.Excise(ctx, pebble.KeyRange{Start: start, End: end}), database.Flush(), database.Ingest(ctx, paths))
+	// A compaction that is still running would keep the tables out of its level, so Compact leaves none to start.
+	err = errors.Join(database.Flush(), database.Compact(ctx, start, end, false), database.Excise(ctx, pebble.KeyRange{Start: start, End: end}), database.Flush(), database.Ingest(ctx, paths))
 	for key, value := range existing {
 		_, closer, readErr := database.Get([]byte(key))
 		if readErr == nil {

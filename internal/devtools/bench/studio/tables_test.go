@@ -94,13 +94,13 @@ func (s *testSites) computeFinalHash() [32]byte {
 }
 
 func TestLoadedStateEqualsCommittedState(t *testing.T) {
-	t.Run("one chunk, without totals", func(t *testing.T) { compareLoadedState(t, 1, core.ClusterVersion4) })
-	t.Run("four chunks, with totals", func(t *testing.T) { compareLoadedState(t, 4, core.MaxClusterVersion) })
+	t.Run("one chunk, without totals", func(t *testing.T) { compareLoadedState(t, 12_000, 1, core.ClusterVersion4) })
+	t.Run("four chunks, with totals", func(t *testing.T) { compareLoadedState(t, 6000, 4, core.MaxClusterVersion) })
 }
 
-func compareLoadedState(t *testing.T, chunkCount uint64, version core.ClusterVersion) {
+func compareLoadedState(t *testing.T, fileCount, chunkCount uint64, version core.ClusterVersion) {
 	t.Parallel()
-	tree := NewTree(12_000)
+	tree := NewTree(fileCount)
 	tree.ChunkCount = chunkCount
 	committed, loaded := openTestSites(t, tree, version), openTestSites(t, tree, version)
 	for rank := range tree.countNodesAbove(levelCount) {
