@@ -89,7 +89,7 @@ func (s *save) uploadMergedChunk(ctx context.Context, run []*pb.Chunk) (*pb.Chun
 		return nil, err
 	}
 	merge.Chunk = core.NewChunk(offset, data)
-	locations, err := s.store.uploadChunk(ctx, s.store.observed.getTarget(s.lease), merge.Chunk, data, func() {})
+	locations, err := s.store.uploadChunk(ctx, s.store.observed.getTarget(s.lease), merge.Chunk, core.Blocks{Data: data}, func() {})
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/failpoint"
+	"github.com/tallowmere/shotfs/internal/core/machine"
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/fsclient/fanout"
@@ -37,6 +38,12 @@ const (
 	DefaultDiskCacheSize   = 10 << 30
 	DefaultMemoryCacheSize = 256 << 20
 	DefaultWriteBufferSize = 256 << 20
+)
+
+// By default, the frames in progress can exceed DefaultWriteBufferSize, up to these limits, before they spill.
+const (
+	burstMemoryDivisor = 16 // Of the machine's memory.
+	maxBurstMemorySize = 1 << 30
 )
 
 // endLeaseTimeout bounds Close. A lease that cannot be ended expires by itself.
@@ -132,6 +139,9 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 		options: options,
 		volumes: volumeclient.New(options.Endpoint, options.Site),
 		buffers: content.NewPool(options.CacheDirectory, cmp.Or(options.WriteBufferSize, DefaultWriteBufferSize)),
+	}
+	if options.WriteBufferSize == 0 {
+		c.buffers.AllowBursts(min(machine.ReadMemorySize()/burstMemoryDivisor, maxBurstMemorySize))
 	}
 	c.prefetches, c.verifications = prefetch.NewQueue(options.Endpoint.Config(), options.Site), newVerificationCache()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

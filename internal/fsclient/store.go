@@ -92,9 +92,9 @@ func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
 func (s *chunkStore) GetFlow() uint64 { return s.loadSource.Directory }
 
 // SaveChunk implements content.Store.
-func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error) {
+func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data core.Blocks, onProgress func()) (core.LocationSet, error) {
 	defer s.markIntact(chunk) // No commit names the chunk of a failed upload.
-	clone := s.cloneRecentChunk(ctx, target, chunk.GetChecksum(), data)
+	clone := s.cloneRecentChunk(ctx, target, chunk.GetChecksum(), data.Data)
 	if clone == nil {
 		return s.uploadChunk(ctx, target, chunk, data, onProgress)
 	}
@@ -107,14 +107,14 @@ func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk
 	return locations | core.GetLocations(clone), err
 }
 
-func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error) {
+func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data core.Blocks, onProgress func()) (core.LocationSet, error) {
 	var progress core.Progress
 	ctx, cancel := progress.WithIdleTimeout(ctx, s.client.getSaveTimeout(chunkTimeoutMargin), errSaveTimeout)
 	defer cancel()
-	pushOrder := s.beginPush(len(data), target.Allowed)
+	pushOrder := s.beginPush(len(data.Data), target.Allowed)
 	target.Preferred = cmp.Or(target.Preferred, core.LocationSet(pushOrder.GetSites())) // A temporary name may match no rule.
 	// A large file can have thousands of small chunks, which a site can verify without a transfer and the bucket cannot.
-	if target.Preferred == 0 && chunk.GetOffset() >= core.MaxChunkSize && len(data) < volumeclient.MinBucketChecksumSize {
+	if target.Preferred == 0 && chunk.GetOffset() >= core.MaxChunkSize && len(data.Data) < volumeclient.MinBucketChecksumSize {
 		target.Preferred = target.Allowed.Without(core.LocationBucket)
 	}
 	if stalled := s.getStalledLocations(); stalled != 0 {
@@ -122,7 +122,7 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 		target.Preferred = cmp.Or(target.Preferred&usable, usable)
 	}
 	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
-		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
+		Chunk: chunk, Data: data.Data, Buffer: data.Buffer, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
 		MayDeferOffSiteCopy: target.MayDeferOffSiteCopy,
 		IsLight:             target.IsLight,
 		Push:                pushOrder,
@@ -137,8 +137,8 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 		},
 	})
 	if err == nil {
-		savedBytes.Add(float64(len(data)))
-		s.recordUpload(locations, len(data))
+		savedBytes.Add(float64(len(data.Data)))
+		s.recordUpload(locations, len(data.Data))
 		return locations, nil
 	}
 	// The chunk may have reached any location, where no residency rule could find it by its path.

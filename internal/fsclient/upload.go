@@ -170,7 +170,9 @@ func findChunkRange(descriptor int, offset, end int64) (start, length int64, err
 
 // storeChunk completes result, which has an offset and a length. previous may be nil.
 func (u *Uploader) storeChunk(ctx context.Context, file LocalFile, target content.Target, result, previous *pb.Chunk) error {
-	data := make([]byte, result.GetLength())
+	memory := core.AcquireBuffer(int(result.GetLength()))
+	defer memory.Release()
+	data := memory.Data
 	for count := 0; count < len(data); {
 		readCount, err := unix.Pread(file.Descriptor, data[count:], int64(result.GetOffset())+int64(count))
 		if err != nil {
@@ -196,7 +198,7 @@ func (u *Uploader) storeChunk(ctx context.Context, file LocalFile, target conten
 		store := newChunkStore(u.client, nil)
 		store.loadSource = u.source
 		store.recordWrite(len(data))
-		locations, err := store.SaveChunk(ctx, target, chunk, data, onProgress)
+		locations, err := store.SaveChunk(ctx, target, chunk, core.Blocks{Data: data, Buffer: memory}, onProgress)
 		if err == nil {
 			proto.Merge(result, chunk)
 			result.Locations = uint64(locations)

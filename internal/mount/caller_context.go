@@ -22,12 +22,14 @@ func (fs *fileSystem) withCaller(thread uint32) (context.Context, context.Cancel
 		cancel(err)
 		return ctx, func() {}
 	}
-	return core.CancelOnFailure(fs.withLockCheck(thread), proc.KillPollInterval, func() error {
-		// A normal exit can leave SIGKILL pending too, and must wait for its saves.
-		if status := proc.ReadStatus(thread); status.HasPendingKill && !status.IsExiting {
-			return errCallerKilled
-		}
-		return fs.checkRenameQueue(thread)
+	return core.DeriveLazily(fs.withLockCheck(thread), func(ctx context.Context) (context.Context, context.CancelFunc) {
+		return core.CancelOnFailure(ctx, proc.KillPollInterval, func() error {
+			// A normal exit can leave SIGKILL pending too, and must wait for its saves.
+			if status := proc.ReadStatus(thread); status.HasPendingKill && !status.IsExiting {
+				return errCallerKilled
+			}
+			return fs.checkRenameQueue(thread)
+		})
 	})
 }
 

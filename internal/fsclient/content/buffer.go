@@ -39,7 +39,8 @@ type Store interface {
 	GetTarget(ctx context.Context) (Target, error)
 	// SaveChunk makes a chunk durable, and may give it another ID. It takes bounded time after the last call of
 	// onProgress, which means that the chunk is in a queue that moves. Calls run concurrently.
-	SaveChunk(ctx context.Context, target Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error)
+	// data has no Table. To read it after the return, the store retains its Buffer.
+	SaveChunk(ctx context.Context, target Target, chunk *pb.Chunk, data core.Blocks, onProgress func()) (core.LocationSet, error)
 	// GetFlow returns the ID of the group of files that are queued as one, or zero.
 	GetFlow() uint64
 	// RecordProgress is called when an upload of the file advances, or one that it waits for.
@@ -54,9 +55,10 @@ type Store interface {
 // successful upload, and committed. At most one of the last two is set.
 type segment struct {
 	offset, length int64
-	gapSize        int64 // An estimate of the bytes that writes have skipped and not yet filled.
-	data           []byte
-	isShared       bool // An upload may read data, so a write copies it first.
+	gapSize        int64        // An estimate of the bytes that writes have skipped and not yet filled.
+	data           []byte       // Its bytes after length are arbitrary.
+	memory         *core.Buffer // That of data.
+	isShared       bool         // An upload may read data, so a write copies it first.
 	isSpilled      bool
 	borrowed       *borrowedChunk
 	upload         *upload
@@ -304,16 +306,18 @@ func (b *Buffer) loadSegment(ctx context.Context, target *segment) error {
 	if err != nil {
 		return err
 	}
-	return b.local.writeSegment(target, data, 0)
+	defer data.Buffer.Release()
+	return b.local.writeSegment(target, data.Data, 0)
 }
 
-// getSegmentData returns a segment's bytes, which the caller must not modify.
-func (b *Buffer) getSegmentData(ctx context.Context, source *segment) ([]byte, error) {
+// getSegmentData returns a segment's bytes, which the caller must not modify. It holds their Buffer.
+func (b *Buffer) getSegmentData(ctx context.Context, source *segment) (core.Blocks, error) {
 	if source.data != nil {
-		return source.data[:source.length], nil
+		source.memory.Retain()
+		return core.Blocks{Data: source.data[:source.length], Buffer: source.memory}, nil
 	}
-	data := make([]byte, source.length)
-	return data, b.readSegment(ctx, source, data, 0)
+	memory := core.AcquireBuffer(int(source.length))
+	return core.Blocks{Data: memory.Data, Buffer: memory}, b.readSegment(ctx, source, memory.Data, 0)
 }
 
 func (b *Buffer) removeSegments(first, end int) {

@@ -42,12 +42,13 @@ func (*memoryStore) GetFlow() uint64 { return 0 }
 func (*memoryStore) GetTarget(context.Context) (Target, error) { return Target{}, nil }
 
 // SaveChunk retains data itself, so that ReadChunk detects a later modification.
-func (s *memoryStore) SaveChunk(_ context.Context, _ Target, chunk *pb.Chunk, data []byte, _ func()) (core.LocationSet, error) {
+func (s *memoryStore) SaveChunk(_ context.Context, _ Target, chunk *pb.Chunk, data core.Blocks, _ func()) (core.LocationSet, error) {
 	s.saveCount.Add(1)
 	if s.isDown.Load() {
 		return 0, errors.New("the store is down")
 	}
-	s.chunks.Store(string(chunk.GetId()), data)
+	data.Buffer.Retain()
+	s.chunks.Store(string(chunk.GetId()), data.Data)
 	return core.NewLocationSet(1, 2), nil
 }
 
@@ -160,7 +161,7 @@ func TestRandomOperationsMatchAByteSlice(t *testing.T) {
 			requireContent(t, test.buffer, test.model)
 		}
 		test.buffer.Close()
-		require.True(t, pool.memory.TryAcquire(memorySize), "Close did not release all memory")
+		require.Zero(t, pool.memory.usedBytes.Load(), "Close did not release all memory")
 	}
 }
 

@@ -85,8 +85,8 @@ func (b *Buffer) BuildInlineVersion(ctx context.Context) (*pb.Version, error) {
 	}
 	return b.buildVersion(func(source *segment, _ int64) (*pb.Chunk, error) {
 		data, err := b.detachSegment(ctx, source)
-		chunk := core.NewChunk(0, data)
-		chunk.InlineData, chunk.Locations = slices.Clone(data), uint64(core.NewLocationSet(core.LocationInline))
+		chunk := core.NewChunk(0, data.Data)
+		chunk.InlineData, chunk.Locations = slices.Clone(data.Data), uint64(core.NewLocationSet(core.LocationInline))
 		return chunk, err
 	})
 }
@@ -141,7 +141,7 @@ func (b *Buffer) ReplaceChunks(ctx context.Context, isSelected func(*pb.Chunk) b
 // loadSegments is loadSegment for several segments concurrently. Each completed read is progress of the save.
 func (b *Buffer) loadSegments(ctx context.Context, segments []*segment) error {
 	remote := slices.DeleteFunc(slices.Clone(segments), (*segment).isLocal)
-	contents := make([][]byte, len(remote))
+	contents := make([]core.Blocks, len(remote))
 	reads, ctx := errgroup.WithContext(ctx)
 	for index, source := range remote {
 		reads.Go(func() (err error) {
@@ -153,7 +153,7 @@ func (b *Buffer) loadSegments(ctx context.Context, segments []*segment) error {
 	}
 	err := reads.Wait()
 	for index := 0; err == nil && index < len(remote); index++ {
-		err = b.local.writeSegment(remote[index], contents[index], 0)
+		err = b.local.writeSegment(remote[index], contents[index].Data, 0)
 	}
 	return err
 }
@@ -243,9 +243,10 @@ func (b *Buffer) exportRange(ctx context.Context, output io.WriterAt, start, end
 		if err != nil {
 			return nil, err
 		}
-		chunk := core.NewChunk(0, data)
+		defer data.Buffer.Release()
+		chunk := core.NewChunk(0, data.Data)
 		chunk.Id = nil
-		_, err = output.WriteAt(data, offset)
+		_, err = output.WriteAt(data.Data, offset)
 		return chunk, err
 	})
 }

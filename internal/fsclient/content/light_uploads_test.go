@@ -22,7 +22,7 @@ type gatedStore struct {
 
 func (s *gatedStore) GetFlow() uint64 { return s.flow }
 
-func (s *gatedStore) SaveChunk(ctx context.Context, target Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error) {
+func (s *gatedStore) SaveChunk(ctx context.Context, target Target, chunk *pb.Chunk, data core.Blocks, onProgress func()) (core.LocationSet, error) {
 	if s.startedCount.Add(1); target.IsLight {
 		s.lightCount.Add(1)
 	}

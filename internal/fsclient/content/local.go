@@ -21,8 +21,9 @@ type Pool struct {
 	// before the first use, with a function that frees disk space and repeats the write.
 	RunDiskWrite func(write func() error) error
 
-	spillDirectory   string
-	memory, backlogs *semaphore.Weighted
+	spillDirectory string
+	memory         memoryBudget
+	backlogs       *semaphore.Weighted
 	// Uploads inside the site have their own budget, so that they continue while
 	// the site is cut off and the other uploads wait.
 	globalUploads, siteUploads *uploadBudget
@@ -37,7 +38,7 @@ func NewPool(spillDirectory string, memorySize int64) *Pool {
 	return &Pool{
 		RunDiskWrite:   func(write func() error) error { return write() },
 		spillDirectory: spillDirectory,
-		memory:         semaphore.NewWeighted(memorySize),
+		memory:         memoryBudget{size: memorySize},
 		backlogs:       semaphore.NewWeighted(memorySize / 4),
 		lightUploads:   lightUploads{budget: semaphore.NewWeighted(memorySize / 4), bytesByFlow: map[uint64]int64{}},
 		globalUploads:  &uploadBudget{Weighted: semaphore.NewWeighted(uploadSize)},
@@ -77,7 +78,7 @@ func (l *localStorage) writeSegment(target *segment, data []byte, offset int64) 
 	gapStart := min(target.length, offset)
 	if target.data != nil {
 		if target.isShared {
-			target.data, target.isShared = slices.Clone(target.data), false
+			target.moveData(int64(len(target.data)))
 		}
 		clear(target.data[gapStart:offset])
 		copy(target.data[offset:], data)
@@ -97,7 +98,7 @@ func (l *localStorage) growSegment(target *segment, size int64) error {
 	if size > core.MaxChunkSize/4 || target.offset >= core.MaxChunkSize && target.offset%core.MaxChunkSize == 0 { // Growing again would copy most of it.
 		size = core.MaxChunkSize
 	}
-	for !l.pool.memory.TryAcquire(size - int64(len(target.data))) {
+	for !l.pool.memory.tryAcquire(size-int64(len(target.data)), target.offset) {
 		if len(l.resident) == 0 {
 			return nil
 		}
@@ -109,10 +110,16 @@ func (l *localStorage) growSegment(target *segment, size int64) error {
 	if target.data == nil {
 		l.resident = append(l.resident, target)
 	}
-	grown := make([]byte, size)
-	copy(grown, target.data)
-	target.data = grown
+	target.moveData(size)
 	return nil
+}
+
+// moveData copies the segment's bytes in memory, if any, to size bytes that no upload reads.
+func (s *segment) moveData(size int64) {
+	moved := core.AcquireBuffer(int(size))
+	copy(moved.Data, s.data[:min(s.length, int64(len(s.data)))])
+	s.memory.Release()
+	s.data, s.memory, s.isShared = moved.Data, moved, false
 }
 
 func (l *localStorage) evictSegment(victim *segment, mustStayLocal bool) error {
@@ -150,10 +157,11 @@ func (l *localStorage) tryWriteSpillFile(data []byte, fileOffset int64) error {
 // releaseSegment drops the local bytes of a segment.
 func (l *localStorage) releaseSegment(target *segment) {
 	if target.data != nil {
-		l.pool.memory.Release(int64(len(target.data)))
+		l.pool.memory.release(int64(len(target.data)))
+		target.memory.Release()
 		l.resident = slices.DeleteFunc(l.resident, func(other *segment) bool { return other == target })
 	}
-	target.data, target.isSpilled = nil, false
+	target.data, target.memory, target.isSpilled = nil, nil, false
 }
 
 // closeSpillFile frees the disk space. No segment may be spilled.

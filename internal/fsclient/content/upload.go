@@ -138,8 +138,9 @@ func (b *Buffer) startUpload(ctx context.Context, source *segment, target Target
 	go func() {
 		defer cancel()
 		defer release()
+		defer data.Buffer.Release()
 		defer close(started.done)
-		chunk := core.NewChunk(offset, data)
+		chunk := core.NewChunk(offset, data.Data)
 		locations, err := b.store.SaveChunk(ctx, target, chunk, data, recordProgress)
 		if err == nil {
 			recordProgress()
@@ -153,9 +154,9 @@ func (b *Buffer) startUpload(ctx context.Context, source *segment, target Target
 }
 
 // detachSegment makes source local only, and returns its bytes for a new chunk.
-func (b *Buffer) detachSegment(ctx context.Context, source *segment) ([]byte, error) {
+func (b *Buffer) detachSegment(ctx context.Context, source *segment) (core.Blocks, error) {
 	if err := b.loadSegment(ctx, source); err != nil {
-		return nil, err
+		return core.Blocks{}, err
 	}
 	b.detachChunks(source)
 	return b.getSegmentData(ctx, source)

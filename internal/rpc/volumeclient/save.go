@@ -32,7 +32,9 @@ const maxLightBytes = 32 << 20
 type SaveRequest struct {
 	Chunk *pb.Chunk // From core.NewChunk.
 	Data  []byte
-	Lease core.LeaseID
+	// Buffer, if set, is the memory of Data, which the caller holds until Save returns.
+	Buffer *core.Buffer
+	Lease  core.LeaseID
 	// Allowed is the set that residency rules allow; core.AllLocations without a rule.
 	Allowed core.LocationSet
 	// Preferred locations get the off-site copy unless their links have a long queue.
@@ -91,6 +93,7 @@ func (c *Client) rankForSaving(key []byte) []*peers.Peer {
 // saveWhole sends the chunk to one volume, which stores it at both locations. sendCount counts the attempts that have sent its data.
 func (c *Client) saveWhole(ctx context.Context, request SaveRequest, sendCount *atomic.Int64) (core.LocationSet, error) {
 	defer RecordSaveStep("whole", time.Now())
+	request.Buffer.Retain() // Without a release, because gRPC does not report when it has stopped reading.
 	rankVolumes := func() []*peers.Peer {
 		return c.rankForSaving(request.Chunk.GetId())
 	}

@@ -68,7 +68,7 @@ func (c *Client) saveStripe(ctx context.Context, request SaveRequest, isBulk boo
 	timer := time.AfterFunc(c.getSaveTimeout()/stripeTimeoutDivisor+upload.getPacedDuration(), cancel)
 	defer timer.Stop()
 	sendCount.Add(1)
-	locations, err := upload.sendChunk(ctx, request.Data)
+	locations, err := upload.sendChunk(ctx, core.Blocks{Data: request.Data, Buffer: request.Buffer})
 	if err != nil {
 		RecordSaveStep("failed", startTime)
 		slog.Debug("the save of a stripe has failed", "chunk", id.String(), "error", err)
@@ -96,19 +96,20 @@ func (u *stripeUpload) getPacedDuration() time.Duration {
 	return time.Duration(u.plan.GetIntervalNanoseconds()) * time.Duration(u.client.GetSiteLayout().GetWidth())
 }
 
-func (u *stripeUpload) encodeChunk(data []byte) error {
+func (u *stripeUpload) encodeChunk(data core.Blocks) error {
 	first, err := stripe.ParseFragment(u.plan.GetLayout())
 	if err != nil || !first.IsCoded() {
 		return core.Errorf(core.KindInternal, "the plan has layout %#x, expected that of a stripe", u.plan.GetLayout())
 	}
 	// The fingerprints precede the table, so a byte that changes at any time fails one of the volumes' two checks.
-	u.layout, u.fingerprints = first.Layout, first.ComputeFingerprints(data)
-	u.fragments, err = u.layout.Encode(u.header.GetChunk(), core.Blocks{Table: core.ComputeChecksumTable(data), Data: data})
+	u.layout, u.fingerprints = first.Layout, first.ComputeFingerprints(data.Data)
+	data.Table = core.ComputeChecksumTable(data.Data)
+	u.fragments, err = u.layout.Encode(u.header.GetChunk(), data)
 	return err
 }
 
 // sendChunk returns once the chunk is durable at both locations. Its transfers end with ctx.
-func (u *stripeUpload) sendChunk(ctx context.Context, data []byte) (core.LocationSet, error) {
+func (u *stripeUpload) sendChunk(ctx context.Context, data core.Blocks) (core.LocationSet, error) {
 	startTime := time.Now()
 	if err := u.encodeChunk(data); err != nil {
 		return 0, err
