@@ -28,12 +28,18 @@ type stateMachine struct {
 	onClusterVersion func(core.ClusterVersion)
 }
 
-func (*stateMachine) Decode(data []byte) (consensus.Command, error) {
+// minPrecomputedRecordCount is the size from which an import suggests a backlog. A smaller one is decoded by the goroutine that applies it.
+const minPrecomputedRecordCount = 32
+
+func (m *stateMachine) Decode(data []byte) (consensus.Command, error) {
 	command := &pb.Command{}
 	if err := proto.Unmarshal(data, command); err != nil {
 		return consensus.Command{}, fmt.Errorf("decode the command: %w", err)
 	}
 	prepared := namespace.PrepareCommand(command)
+	if len(command.GetImport().GetRecords()) >= minPrecomputedRecordCount {
+		m.machine.Precompute(prepared)
+	}
 	return consensus.Command{Value: prepared, ReadKeys: prepared.ListReadKeys()}, nil
 }
 

@@ -4,18 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// These limits bound how long the first entry of a batch waits for the last.
 const (
+	// These limits bound how long the first entry of a batch waits for the last.
 	maxBatchEntryCount = 256
-	maxBatchSize       = 256 << 10
+	maxBatchSize       = 1 << 20
+	// maxApplyingSize bounds the entries in the pipeline. It covers one batch in each stage, and those that are being decoded.
+	maxApplyingSize = 8 << 20
 )
 
 // appendMessages is the group commit: one fsync covers all of messages.
@@ -39,19 +43,23 @@ type applyPipeline struct {
 	writes pebbleio.WriteBuffer
 	// committing is the batch that another goroutine commits, until the worker has received from its done.
 	committing *stateUpdate
+	// entriesByMessage has the []*committedEntry of each *raftpb.Message in the apply queue.
+	entriesByMessage sync.Map
 }
 
 // applyMessages applies committed entries. Raft passes only entries that are durable in the local log, so the
 // state itself needs no fsync. It leaves a commit in progress only if the queue has more messages, and so is not idle.
 func (g *Group) applyMessages(messages []*raftpb.Message) error {
-	for entries := g.startDecoding(messages); len(entries) > 0; {
-		update, err := g.applyEntries(entries[:countBatchEntries(entries)])
+	for entries := g.takeCommitted(messages); len(entries) > 0; {
+		count, _ := countEntriesWithin(entries, maxBatchEntryCount, maxBatchSize)
+		update, err := g.applyEntries(entries[:count])
+		if err == nil && g.pipeline.committing != nil && len(g.pipeline.committing.done) == 0 {
+			g.workers.Go(func() { _, _ = update.getBatch() }) // commitBatch gets the same result.
+		}
 		if err := errors.Join(err, g.waitForCommit()); err != nil {
 			return err
 		}
-		if entries = entries[update.entryCount:]; len(entries) == 0 {
-			update.finishedMessages = messages
-		}
+		entries = entries[update.entryCount:]
 		if update.action == (StorageAction{}) && (len(entries) > 0 || g.applyQueue.hasMessages()) {
 			g.pipeline.committing, update.done = update, make(chan error, 1)
 			g.workers.Go(func() { update.done <- update.commitBatch() })
@@ -71,13 +79,6 @@ func (g *Group) waitForCommit() error {
 	return <-update.done
 }
 
-func countBatchEntries(entries []committedEntry) (count int) {
-	for size := 0; count < min(len(entries), maxBatchEntryCount) && size < maxBatchSize; count++ {
-		size += len(entries[count].GetData())
-	}
-	return count
-}
-
 func (g *Group) deliverResponses(messages []*raftpb.Message) {
 	g.updateReplica(func(r *replica) {
 		for _, message := range messages {
@@ -90,9 +91,10 @@ func (g *Group) deliverResponses(messages []*raftpb.Message) {
 
 // stateUpdate accumulates the effects of consecutive entries.
 type stateUpdate struct {
-	group      *Group
-	store      *stateStore
-	writes     *pebbleio.WriteLog
+	group *Group
+	store *stateStore
+	// getBatch sorts the writes at its first call.
+	getBatch   func() (*pebble.Batch, error)
 	position   *pb.RaftPosition
 	membership *pb.RaftMembership
 	commands   []*raftpb.Entry
@@ -100,13 +102,13 @@ type stateUpdate struct {
 	entryCount int
 	entryBytes uint64
 	action     StorageAction // Of the last entry.
-	// finishedMessages are the storage messages whose last entry is in this batch or an earlier one.
+	// finishedMessages are the storage messages whose last entry is in this batch.
 	finishedMessages []*raftpb.Message
 	done             chan error
 }
 
 // applyEntries computes one batch, which ends early at a StorageAction.
-func (g *Group) applyEntries(entries []committedEntry) (*stateUpdate, error) {
+func (g *Group) applyEntries(entries []*committedEntry) (*stateUpdate, error) {
 	snapshot, previous, buffer := g.snapshot.Load(), g.pipeline.committing, &g.pipeline.writes
 	update := &stateUpdate{group: g, store: snapshot.store, position: snapshot.position, membership: snapshot.membership}
 	if previous != nil {
@@ -114,7 +116,8 @@ func (g *Group) applyEntries(entries []committedEntry) (*stateUpdate, error) {
 	}
 	base := update.store.database.NewIndexedBatch()
 	buffer.StartBatch(base, previous != nil)
-	update.writes = buffer.GetWrites()
+	writes := buffer.GetWrites()
+	update.getBatch = sync.OnceValues(func() (*pebble.Batch, error) { return writes.BuildBatch(update.store.database) })
 	parts := startReadAhead(g.options.StateMachine, update.store.database, entries)
 	err := update.applySlices(buffer, parts)
 	for _, part := range parts {
@@ -131,8 +134,7 @@ func (u *stateUpdate) applySlices(buffer *pebbleio.WriteBuffer, parts []*entrySl
 	for _, part := range parts {
 		part.ready.Wait()
 		buffer.UseReadSet(part.readSet)
-		for index := range part.entries {
-			entry := &part.entries[index]
+		for _, entry := range part.entries {
 			if err := u.applyEntry(buffer, entry); err != nil {
 				return fmt.Errorf("apply Raft entry %d: %w", entry.GetIndex(), err)
 			}
@@ -148,6 +150,9 @@ func (u *stateUpdate) applyEntry(buffer *pebbleio.WriteBuffer, entry *committedE
 	startsTerm := entry.GetTerm() != u.position.GetTerm()
 	u.position = getEntryPosition(entry.Entry)
 	u.entryCount++
+	if entry.finishedMessage != nil {
+		u.finishedMessages = append(u.finishedMessages, entry.finishedMessage)
+	}
 	u.entryBytes += getEntrySize(entry.Entry)
 	switch {
 	case startsTerm: // A term starts with its leader's empty entry.
@@ -179,7 +184,11 @@ func (u *stateUpdate) commitBatch() error {
 			return fmt.Errorf("ingest the table of Raft entry %d: %w", u.position.GetIndex(), err)
 		}
 	}
-	if err := u.writes.CommitTo(u.store.database); err != nil {
+	batch, err := u.getBatch()
+	if err == nil {
+		err = pebbleio.CommitBatch(batch)
+	}
+	if err != nil {
 		return fmt.Errorf("commit the batch that ends at Raft entry %d: %w", u.position.GetIndex(), err)
 	}
 	g.unflushedBytes.Add(u.entryBytes)

@@ -28,7 +28,7 @@ type Command struct {
 // Decode and GetReferencedKey may run at any time, on many goroutines. The Publish of one batch may run
 // during the Apply and FinishBatch of the next. The group makes no other concurrent calls.
 type StateMachine interface {
-	// Decode must not depend on the state. An error stops the group once the entry is applied.
+	// The effects of the result of Decode must not depend on when it ran. An error stops the group once the entry is applied.
 	Decode(data []byte) (Command, error)
 	// GetReferencedKey continues the prediction of Command.ReadKeys from a pair that was read. It may return nil.
 	GetReferencedKey(key, value []byte) []byte

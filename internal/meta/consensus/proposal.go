@@ -17,6 +17,8 @@ import (
 const (
 	// MaxCommandSize is the size of the largest command, in bytes.
 	MaxCommandSize = core.MaxMessageSize - 4096
+	// From minBackgroundPrepareSize bytes, Options.PrepareCommand does not run on the proposer's goroutine.
+	minBackgroundPrepareSize = 16 << 10
 	// maxPendingBytes bounds the commands that are proposed and not yet applied.
 	maxPendingBytes = 256 << 20
 )
@@ -78,7 +80,7 @@ func (g *Group) ProposeAsync(command []byte, callback func(result any, err error
 		added.isPrepared.Store(true)
 		g.proposals.wakeup.wakeWorker()
 	}
-	if len(command) >= minLargeEntrySize {
+	if len(command) >= minBackgroundPrepareSize {
 		go g.prepareCommand(command, onPrepared)
 	} else {
 		g.prepareCommand(command, onPrepared)

@@ -74,7 +74,7 @@ func (g *Group) startReplica(id uint64, membership *pb.RaftMembership) error {
 		Applied:                   applied.position.GetIndex(),
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             1 << 20,
-		MaxCommittedSizePerReady:  4 << 20,
+		MaxCommittedSizePerReady:  maxApplyingSize,
 		MaxInflightMsgs:           streamQueueLength / 2,
 		MaxInflightBytes:          4 << 20,
 		CheckQuorum:               true,
@@ -144,7 +144,7 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 	case raft.LocalAppendThread:
 		r.group.appendQueue.addMessage(message)
 	case raft.LocalApplyThread:
-		r.group.applyQueue.addMessage(message)
+		r.group.enqueueCommitted(message)
 	case r.id:
 		r.stepNode(message)
 	default:

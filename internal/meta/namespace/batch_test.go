@@ -11,8 +11,9 @@ import (
 )
 
 // applyInBatches applies commands as a busy meta node does: in batches of random sizes, with
-// reads ahead of them, and with each batch committed at some time during the next.
-func (s *testSite) applyInBatches(commands []*pb.Command) {
+// reads ahead of them, and with each batch committed at some time during the next. It precomputes
+// a random precomputedShare of the commands before their batch, and returns how many records that covered.
+func (s *testSite) applyInBatches(commands []*pb.Command, precomputedShare float64) (precomputedCount int) {
 	var buffer pebbleio.WriteBuffer
 	var uncommitted *pebbleio.WriteLog
 	commitPreviousBatch := func() {
@@ -28,6 +29,14 @@ func (s *testSite) applyInBatches(commands []*pb.Command) {
 		var keys [][]byte
 		for range 1 + s.random.IntN(min(len(commands), 40)) {
 			prepared := PrepareCommand(commands[0])
+			if s.random.Float64() < precomputedShare {
+				s.machine.Precompute(prepared)
+			}
+			for _, imported := range prepared.imports {
+				if imported.creation != nil {
+					precomputedCount++
+				}
+			}
 			batch, keys, commands = append(batch, prepared), append(keys, prepared.ListReadKeys()...), commands[1:]
 		}
 		buffer.UseReadSet(pebbleio.ReadKeys(s.db, keys, GetReferencedKey))
@@ -43,6 +52,7 @@ func (s *testSite) applyInBatches(commands []*pb.Command) {
 		uncommitted = buffer.GetWrites()
 	}
 	commitPreviousBatch()
+	return precomputedCount
 }
 
 func TestStoredBytesDoNotDependOnBatches(t *testing.T) {
@@ -56,7 +66,7 @@ func TestStoredBytesDoNotDependOnBatches(t *testing.T) {
 		c.runRandomSteps(100)
 		for _, site := range c.sites {
 			replica := (&testCluster{t: t, random: c.random}).openSite(site.id)
-			replica.applyInBatches(site.appliedCommands)
+			replica.applyInBatches(site.appliedCommands, 0)
 			require.Equal(t, site.computeStoreChecksum(), replica.computeStoreChecksum(), "seed %d, site %d", seed, site.id)
 		}
 	}

@@ -16,6 +16,8 @@ type importedRecord struct {
 	*pb.Record
 	value []byte
 	err   error
+	// creation is nil unless Precompute has set it.
+	creation *precomputedCreation
 }
 
 // PrepareCommand unpacks and hashes the records of an import. It does not modify command.

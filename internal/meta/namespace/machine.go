@@ -11,6 +11,7 @@ package namespace
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -64,8 +65,12 @@ type Machine struct {
 	headHashes map[core.SiteID][]byte
 
 	encodeBuffer []byte
-	writes       *pebbleio.WriteBuffer // Of the batch in progress.
-	ownBuffer    pebbleio.WriteBuffer  // For Apply.
+	writes       *pebbleio.WriteLog   // Of the batch in progress.
+	ownBuffer    pebbleio.WriteBuffer // For Apply.
+
+	// sharedSettings is what Precompute assumes. See refreshSharedSettings.
+	sharedSettings           atomic.Pointer[pb.StoredSettings]
+	hasCurrentSharedSettings bool
 }
 
 // NewMachine returns the Machine of site for an empty store. For any other, call Reset first.
@@ -89,14 +94,16 @@ func (m *Machine) loadState(reader pebbleio.Reader) error {
 func (m *Machine) clearCaches(reader pebbleio.Reader) {
 	m.view = View{reader: reader, cache: newInodeCache(), writtenLeases: map[uint64]*pb.StoredLease{}, dirtyLeases: map[uint64]struct{}{}}
 	m.view.usage = &usageCache{trees: map[uint64]*cachedTree{}}
-	m.headHashes = map[core.SiteID][]byte{}
+	m.headHashes, m.hasCurrentSharedSettings = map[core.SiteID][]byte{}, false
 }
 
 // Apply applies command, the Raft entry at index, to batch, which must be indexed.
 // It does not modify command. An error is fatal: the batch must not be committed.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, command *pb.Command) (*Result, error) {
 	m.ownBuffer.StartBatch(batch, false)
-	result, err := m.ApplyPrepared(&m.ownBuffer, index, PrepareCommand(command))
+	prepared := PrepareCommand(command)
+	m.Precompute(prepared)
+	result, err := m.ApplyPrepared(&m.ownBuffer, index, prepared)
 	if err == nil {
 		err = errors.Join(m.FinishBatch(&m.ownBuffer), m.ownBuffer.GetWrites().WriteTo(batch))
 	}
@@ -131,7 +138,7 @@ func (m *Machine) FinishBatch(buffer *pebbleio.WriteBuffer) error {
 }
 
 func (m *Machine) startTransaction(buffer *pebbleio.WriteBuffer, now int64) *transaction {
-	m.writes, m.view.reader = buffer, buffer
+	m.writes, m.view.reader = buffer.GetWrites(), buffer
 	return &transaction{View: &m.view, machine: m, now: now, result: &Result{}}
 }
 
@@ -155,6 +162,7 @@ func (t *transaction) applyCommand(command *Command) error {
 	case *pb.Command_Mutation:
 		return t.executePlan(func(p *planner) error { return p.planMutation(step.Mutation) })
 	case *pb.Command_Import:
+		defer t.refreshSharedSettings()
 		return t.importRecords(command.imports)
 	case *pb.Command_Transfer:
 		return t.executePlan(func(p *planner) error { return p.planTransfer(step.Transfer) })
@@ -192,7 +200,12 @@ func (t *transaction) encodeMessage(message proto.Message) []byte {
 	return encoded
 }
 
-func (t *transaction) writeBytes(key, value []byte) { t.machine.writes.Set(key, value) }
+func (t *transaction) writeBytes(key, value []byte) {
+	if table(key[0]) == tableSettings {
+		t.machine.hasCurrentSharedSettings = false
+	}
+	t.machine.writes.Set(key, value)
+}
 
 func (t *transaction) writeMessage(key []byte, message proto.Message) {
 	t.writeBytes(key, t.encodeMessage(message))

@@ -95,23 +95,34 @@ func (t *transaction) getHeadHash(site core.SiteID) []byte {
 
 // importRecords stops at a record that fails verification. Those before it stay applied.
 func (t *transaction) importRecords(imports []importedRecord) error {
-	for _, imported := range imports {
+	t.result.Records = make([]*pb.Record, 0, len(imports))
+	for index := range imports {
+		imported := &imports[index]
 		if imported.err != nil {
 			return imported.err
 		}
-		record, value := imported.Record, imported.value
+		record := imported.Record
 		if !t.isImportable(record) {
 			continue
 		}
 		if err := t.checkRecordFormat(record); err != nil {
 			return err
 		}
-		if !bytes.Equal(value[numberSize:recordHeaderSize], record.Hash) || !t.hasValidInlineData(record) || !hasDeferredCopies(record) {
+		switch {
+		case t.canMergeCreation(imported.creation):
+			t.mergeCreation(record, imported.creation)
+		case t.isIntact(imported):
+			t.applyRecord(record, imported.value)
+		default:
 			return core.Errorf(core.KindCorrupt, "record %d of site %s does not match its hash", record.Position, t.formatSite(core.SiteID(record.Site)))
 		}
-		t.applyRecord(record, value)
 	}
 	return nil
+}
+
+// isIntact compares a record with its hash, and with the parts that the hash covers only indirectly.
+func (t *transaction) isIntact(imported *importedRecord) bool {
+	return bytes.Equal(imported.value[numberSize:recordHeaderSize], imported.Hash) && t.hasValidInlineData(imported.Record) && hasDeferredCopies(imported.Record)
 }
 
 // checkRecordFormat fails if this site was bootstrapped at a higher cluster version than the record's site, since their
@@ -147,11 +158,7 @@ func (t *transaction) applyRecord(record *pb.Record, value []byte) {
 	site := core.SiteID(record.Site)
 	t.record = record
 	t.identifyStream(record)
-	for index, chunk := range listInlineChunks(record) {
-		if data := t.assembleInlineData(chunk, record.InlineData[index]); len(data) > 0 {
-			t.writeBytes(makeInlineKey(chunk.inode, chunk.Id), data)
-		}
-	}
+	t.writeRecord(record, value)
 	if len(record.Effects) >= minPreloadCount {
 		t.PreloadInodes(ListChangedInodes(record))
 	}
@@ -165,7 +172,22 @@ func (t *transaction) applyRecord(record *pb.Record, value []byte) {
 		}
 	}
 	t.finishRecordHistory()
-	t.writeBytes(tableRecord.makeKey(uint64(site), record.Position), value)
+	t.advanceVector(record)
+}
+
+// writeRecord stores value, the stored form of record, and its inline bytes.
+func (t *transaction) writeRecord(record *pb.Record, value []byte) {
+	for index, chunk := range listInlineChunks(record) {
+		if data := t.assembleInlineData(chunk, record.InlineData[index]); len(data) > 0 {
+			t.writeBytes(makeInlineKey(chunk.inode, chunk.Id), data)
+		}
+	}
+	t.writeBytes(tableRecord.makeKey(uint64(record.Site), record.Position), value)
+}
+
+// advanceVector ends the application of record.
+func (t *transaction) advanceVector(record *pb.Record) {
+	site := core.SiteID(record.Site)
 	t.machine.vector, t.machine.headHashes[site] = t.machine.vector.With(site, record.Position), record.Hash
 	t.result.Records = append(t.result.Records, record)
 }

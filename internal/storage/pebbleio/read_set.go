@@ -22,7 +22,7 @@ type ReadSet WriteLog
 // finds in a pair. It leaves out a key whose read fails, so that the reader who needs it gets the error.
 func ReadKeys(reader Reader, keys [][]byte, getReferencedKey func(key, value []byte) []byte) *ReadSet {
 	const usualPairSize = 48
-	log := &WriteLog{data: make([]byte, 0, len(keys)*usualPairSize), writes: make([]loggedWrite, 0, len(keys))}
+	log := NewWriteLog(len(keys), len(keys)*usualPairSize)
 	for len(keys) > 0 {
 		readCount := len(log.writes)
 		log.readKeys(reader, keys)
@@ -94,8 +94,7 @@ func (l *WriteLog) seekKeys(reader Reader, keys [][]byte) {
 
 // AddReads adds the keys of other.
 func (s *ReadSet) AddReads(other *ReadSet) {
-	log, otherLog := (*WriteLog)(s), (*WriteLog)(other)
-	for _, write := range otherLog.writes {
-		log.addWrite(otherLog.getKey(write), otherLog.getValue(write), write.isDeletion)
+	if log := (*WriteLog)(other); log.GetWriteCount() > 0 {
+		(*WriteLog)(s).AddRange(log.GetRangeFrom(0))
 	}
 }

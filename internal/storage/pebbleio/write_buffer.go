@@ -1,7 +1,6 @@
 package pebbleio
 
 import (
-	"hash/maphash"
 	"io"
 	"math"
 
@@ -42,10 +41,10 @@ func (b *WriteBuffer) StartBatch(base *pebble.Batch, showsPrevious bool) {
 func (b *WriteBuffer) GetWrites() *WriteLog { return b.current }
 
 // Set copies key and value.
-func (b *WriteBuffer) Set(key, value []byte) { b.current.addWrite(key, value, false) }
+func (b *WriteBuffer) Set(key, value []byte) { b.current.Set(key, value) }
 
 // Delete copies key.
-func (b *WriteBuffer) Delete(key []byte) { b.current.addWrite(key, nil, true) }
+func (b *WriteBuffer) Delete(key []byte) { b.current.Delete(key) }
 
 // UseReadSet makes Get consult readSet, which may be nil, before the database. It must have
 // been read since StartBatch: a key that has changed in the database since then is in the previous batch.
@@ -57,7 +56,7 @@ func (noopCloser) Close() error { return nil }
 
 // Get implements Reader.
 func (b *WriteBuffer) Get(key []byte) ([]byte, io.Closer, error) {
-	hash := maphash.Bytes(keySeed, key)
+	hash := hashKey(key)
 	for _, log := range [...]*WriteLog{b.current, b.previous, (*WriteLog)(b.readSet)} {
 		if log == nil {
 			break
@@ -96,7 +95,7 @@ func (b *WriteBuffer) copyWrites(firstByte byte) error {
 	b.copiedCounts[firstByte] = len(b.previous.writes) + len(b.current.writes)
 	for _, log := range [...]*WriteLog{b.previous, b.current} {
 		for _, write := range log.writes[min(skipCount, len(log.writes)):] {
-			if log.data[write.keyStart] != firstByte {
+			if write.firstByte != firstByte {
 				continue
 			}
 			if err := log.copyWrite(write, b.base); err != nil {

@@ -2,41 +2,84 @@ package pebbleio
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
-	"errors"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
 // maxRetainedLogSize bounds the memory that a WriteLog keeps for its next use.
-const maxRetainedLogSize = 4 << 20
+const maxRetainedLogSize = 8 << 20
 
 var keySeed = maphash.MakeSeed()
 
-// WriteLog is a sequence of writes, of which the last to each key counts. The zero value is empty.
-// WriteTo and CommitTo may run concurrently with the lookups of one other goroutine.
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
+
+// WriteLog is a sequence of writes, of which the last to each key counts. No key may be empty. The zero value is empty.
+// WriteTo, BuildBatch and CommitTo may run concurrently with the lookups of one other goroutine.
 type WriteLog struct {
 	data   []byte // The key and the value of each write.
 	writes []loggedWrite
-	// The hash table is built by the lookups, so a log that is never read does not pay for it.
-	// Its values are indexes in writes plus 1.
-	lastByHash       map[uint64]int
-	previousSameHash []int
+	// slots is a hash table with linear probing, of the first indexedCount writes.
+	// The lookups build it, so a log that is never read does not pay for it.
+	slots        []hashSlot
+	indexedCount int
 }
+
+// hashSlot is empty if number, an index in WriteLog.writes plus 1, is zero.
+type hashSlot struct{ hash, number uint32 }
 
 // loggedWrite has offsets in WriteLog.data.
 type loggedWrite struct {
 	keyStart, valueStart, end int
+	keyHash                   uint32
+	firstByte                 byte
 	isDeletion                bool
 }
+
+// NewWriteLog returns an empty log with room for writeCount writes of byteCount bytes in all.
+func NewWriteLog(writeCount, byteCount int) *WriteLog {
+	return &WriteLog{data: make([]byte, 0, byteCount), writes: make([]loggedWrite, 0, writeCount)}
+}
+
+// Set copies key and value.
+func (l *WriteLog) Set(key, value []byte) { l.addWrite(key, value, false) }
+
+// Delete copies key.
+func (l *WriteLog) Delete(key []byte) { l.addWrite(key, nil, true) }
 
 func (l *WriteLog) addWrite(key, value []byte, isDeletion bool) {
 	keyStart := len(l.data)
 	l.data = append(append(l.data, key...), value...)
-	l.writes = append(l.writes, loggedWrite{keyStart, keyStart + len(key), len(l.data), isDeletion})
+	l.writes = append(l.writes, loggedWrite{keyStart, keyStart + len(key), len(l.data), hashKey(key), key[0], isDeletion})
+}
+
+// WriteRange is a run of consecutive writes of a WriteLog.
+type WriteRange struct {
+	data   []byte
+	writes []loggedWrite
+}
+
+// GetSize returns the length of the keys and values.
+func (r WriteRange) GetSize() int { return len(r.data) }
+
+// GetWriteCount returns the index of the next write.
+func (l *WriteLog) GetWriteCount() int { return len(l.writes) }
+
+// GetRangeFrom returns the writes from firstIndex on, of which there must be one.
+func (l *WriteLog) GetRangeFrom(firstIndex int) WriteRange {
+	return WriteRange{l.data[l.writes[firstIndex].keyStart:], l.writes[firstIndex:]}
+}
+
+// AddRange copies the writes of added.
+func (l *WriteLog) AddRange(added WriteRange) {
+	offset := len(l.data) - added.writes[0].keyStart
+	l.data = append(l.data, added.data...)
+	for _, write := range added.writes {
+		write.keyStart, write.valueStart, write.end = write.keyStart+offset, write.valueStart+offset, write.end+offset
+		l.writes = append(l.writes, write)
+	}
 }
 
 func (l *WriteLog) getKey(write loggedWrite) []byte { return l.data[write.keyStart:write.valueStart] }
@@ -49,28 +92,37 @@ func (l *WriteLog) clearWrites() {
 	if cap(l.data) > maxRetainedLogSize {
 		*l = WriteLog{}
 	}
-	l.data, l.writes, l.previousSameHash = l.data[:0], l.writes[:0], l.previousSameHash[:0]
-	clear(l.lastByHash)
+	l.data, l.writes, l.slots, l.indexedCount = l.data[:0], l.writes[:0], l.slots[:0], 0
 }
 
+// indexWrites keeps the hash table at most half full.
 func (l *WriteLog) indexWrites() {
-	if l.lastByHash == nil && len(l.writes) > 0 {
-		l.lastByHash = make(map[uint64]int, len(l.writes))
+	if len(l.slots) <= 2*len(l.writes) {
+		slotCount := 4 << bits.Len(uint(len(l.writes)))
+		l.slots, l.indexedCount = slices.Grow(l.slots[:0], slotCount)[:slotCount], 0
+		clear(l.slots)
 	}
-	for _, write := range l.writes[len(l.previousSameHash):] {
-		hash := maphash.Bytes(keySeed, l.getKey(write))
-		l.previousSameHash = append(l.previousSameHash, l.lastByHash[hash])
-		l.lastByHash[hash] = len(l.previousSameHash)
+	for _, write := range l.writes[l.indexedCount:] {
+		l.indexedCount++
+		*l.findSlot(l.getKey(write), write.keyHash) = hashSlot{write.keyHash, uint32(l.indexedCount)}
+	}
+}
+
+// findSlot returns the slot of key, or the empty one for it.
+func (l *WriteLog) findSlot(key []byte, hash uint32) *hashSlot {
+	for index := int(hash); ; index++ {
+		slot := &l.slots[index&(len(l.slots)-1)]
+		if slot.number == 0 || slot.hash == hash && bytes.Equal(l.getKey(l.writes[slot.number-1]), key) {
+			return slot
+		}
 	}
 }
 
 // findWrite returns the last write of key, whose hash is hash.
-func (l *WriteLog) findWrite(key []byte, hash uint64) (write loggedWrite, isFound bool) {
+func (l *WriteLog) findWrite(key []byte, hash uint32) (write loggedWrite, isFound bool) {
 	l.indexWrites()
-	for number := l.lastByHash[hash]; number > 0; number = l.previousSameHash[number-1] {
-		if write = l.writes[number-1]; bytes.Equal(l.getKey(write), key) {
-			return write, true
-		}
+	if number := l.findSlot(key, hash).number; number > 0 {
+		return l.writes[number-1], true
 	}
 	return write, false
 }
@@ -80,52 +132,4 @@ func (l *WriteLog) copyWrite(write loggedWrite, batch *pebble.Batch) error {
 		return batch.Delete(l.getKey(write), nil)
 	}
 	return batch.Set(l.getKey(write), l.getValue(write), nil)
-}
-
-// sortedWrite has the first bytes of a key as numbers, which decide most comparisons without a read of the log.
-type sortedWrite struct {
-	high, low uint64
-	index     int
-}
-
-// WriteTo gives batch the last write of each key, in key order: Pebble
-// inserts ascending keys without searching its skiplists from the top.
-func (l *WriteLog) WriteTo(batch *pebble.Batch) error {
-	sorted := make([]sortedWrite, len(l.writes))
-	for index, write := range l.writes {
-		var prefix [16]byte
-		copy(prefix[:], l.getKey(write))
-		sorted[index] = sortedWrite{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), index}
-	}
-	compareKeys := func(first, second sortedWrite) int {
-		if first.high != second.high {
-			return cmp.Compare(first.high, second.high)
-		} else if first.low != second.low {
-			return cmp.Compare(first.low, second.low)
-		}
-		return bytes.Compare(l.getKey(l.writes[first.index]), l.getKey(l.writes[second.index]))
-	}
-	slices.SortFunc(sorted, compareKeys)
-	for len(sorted) > 0 {
-		lastIndex, count := sorted[0].index, 1
-		for ; count < len(sorted) && compareKeys(sorted[0], sorted[count]) == 0; count++ {
-			lastIndex = max(lastIndex, sorted[count].index)
-		}
-		if err := l.copyWrite(l.writes[lastIndex], batch); err != nil {
-			return err
-		}
-		sorted = sorted[count:]
-	}
-	return nil
-}
-
-// CommitTo applies the writes to database atomically, without a sync.
-func (l *WriteLog) CommitTo(database *pebble.DB) error {
-	const batchHeaderSize, maxWriteOverhead = 64, 11 // In Pebble's encoding.
-	batch := database.NewBatchWithSize(batchHeaderSize + len(l.data) + len(l.writes)*maxWriteOverhead)
-	err := l.WriteTo(batch)
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	return errors.Join(err, batch.Close())
 }
