@@ -73,7 +73,9 @@ type server struct {
 
 func (s *server) runServer(ctx context.Context) error {
 	tracing.KeepRecentSpans()
-	grpcServer := s.endpoint.NewServer(buildAccessRules(placement.AccessRules))
+	rules := buildAccessRules(placement.AccessRules)
+	grpcServer := s.endpoint.NewServer(rules)
+	s.endpoint.RegisterMultiplexer(grpcServer, rules, &pb.Meta_ServiceDesc, s)
 	pb.RegisterMetaServer(grpcServer, s)
 	pb.RegisterDelegationServer(grpcServer, s.newDelegationService())
 	s.group.Register(grpcServer)
@@ -169,6 +171,7 @@ func buildAccessRules(others ...transport.Rules) transport.Rules {
 		pb.Meta_CheckChunks_FullMethodName: readers,
 		pb.Meta_GetStatus_FullMethodName:   readers,
 
+		pb.Multiplexer_ServiceDesc.ServiceName:     {SameSite: []config.Role{config.RoleMount, config.RoleAdmin, config.RoleMeta}},
 		pb.SiteArchive_ServiceDesc.ServiceName:     {SameSite: []config.Role{config.RoleAdmin}},
 		pb.Delegation_HoldForMounts_FullMethodName: {SameSite: []config.Role{config.RoleMeta}},
 		pb.Meta_RelayMutation_FullMethodName:       {SameSite: []config.Role{config.RoleMeta}},

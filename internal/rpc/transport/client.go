@@ -42,7 +42,7 @@ func (e *Endpoint) Connect(node config.Node, options ...grpc.DialOption) (*grpc.
 		grpc.WithTransportCredentials(e.handshaker),
 		grpc.WithAuthority(node.Name),
 		e.newDialerOption(node, systemCongestionControl),
-		grpc.WithChainUnaryInterceptor(decoder.interceptCall),
+		grpc.WithChainUnaryInterceptor(decoder.interceptCall, (&multiplexer{}).interceptCall),
 		grpc.WithChainStreamInterceptor(decoder.interceptStream, e.newDirectInterceptor(node), openAttachingStream),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec), grpc.MaxCallRecvMsgSize(core.MaxMessageSize), grpc.MaxCallSendMsgSize(core.MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),

@@ -18,6 +18,10 @@ var (
 		Name: "shotfs_transport_direct_connections_total",
 		Help: "Connections opened for one busy stream each, inbound and outbound.",
 	})
+	multiplexedCalls = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_transport_multiplexed_calls_total",
+		Help: "Calls that a busy connection delivered in batches on one stream.",
+	})
 	failedHandshakes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_transport_failed_handshakes_total",
 		Help: "TLS handshakes that failed, inbound and outbound.",
