@@ -37,6 +37,7 @@ func (s *server) openDelegationStream(ctx context.Context) (pb.Delegation_HoldFo
 	if err != nil {
 		return nil, err
 	}
+	context.AfterFunc(leader.ctx, leader.finish)
 	stream, err := pb.NewDelegationClient(leader.connection).HoldForMounts(leader.ctx)
 	if err == nil {
 		_, err = stream.Recv()

@@ -17,9 +17,10 @@ type leaderCall struct {
 	name       string
 	connection *grpc.ClientConn
 	ctx        context.Context // Ends once this replica no longer takes that node for the leader.
+	finish     func()          // Ends ctx and releases it.
 }
 
-// connectToLeader returns a call of the leader, which may be this node. ctx must end eventually.
+// connectToLeader returns a call of the leader, which may be this node. Unless it fails, the caller must call finish.
 func (s *server) connectToLeader(ctx context.Context) (leaderCall, error) {
 	waitContext, stopWaiting := context.WithTimeout(ctx, leaderWaitTimeout)
 	defer stopWaiting()
@@ -31,11 +32,16 @@ func (s *server) connectToLeader(ctx context.Context) (leaderCall, error) {
 	if err != nil {
 		return leaderCall{}, &core.Error{Kind: core.KindNotLeader, Message: err.Error(), Leader: name}
 	}
+	connection, err := s.endpoint.GetConnection(node)
+	if err != nil {
+		return leaderCall{}, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	stopCancellation := context.AfterFunc(tenure, cancel)
-	context.AfterFunc(ctx, func() { stopCancellation() })
-	connection, err := s.endpoint.GetConnection(node)
-	return leaderCall{name: name, connection: connection, ctx: ctx}, err
+	return leaderCall{name: name, connection: connection, ctx: ctx, finish: func() {
+		stopCancellation()
+		cancel()
+	}}, nil
 }
 
 // convertError makes a client retry at this replica after a failure of the leader, so that

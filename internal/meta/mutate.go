@@ -18,9 +18,6 @@ func (s *server) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutatio
 }
 
 func (s *server) mutateAs(ctx context.Context, identity transport.Identity, mutation *pb.Mutation) (*pb.MutationResult, error) {
-	if err := namespace.SanitizeMutation(mutation); err != nil {
-		return nil, markNotExecuted(err)
-	}
 	execute := s.executeMutation
 	if mutation.GetGrantLease() != nil || mutation.GetEndLease() != nil {
 		execute = s.changeLease
@@ -33,6 +30,9 @@ func (s *server) mutateAs(ctx context.Context, identity transport.Identity, muta
 		execute = s.retireSite
 	} else if mutation.GetSetNodeState() != nil {
 		execute = s.setNodeState
+	}
+	if err := namespace.SanitizeMutation(mutation); err != nil { // The leader does that for a relayed one.
+		return nil, markNotExecuted(err)
 	}
 	startTime := time.Now()
 	operation := describeOperation(mutation)

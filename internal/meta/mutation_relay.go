@@ -23,6 +23,7 @@ func (s *server) relayMutation(ctx context.Context, identity transport.Identity,
 	if err != nil {
 		return nil, markNotExecuted(err)
 	}
+	defer leader.finish()
 	var receiver peer.Peer // gRPC sets it only for a call that got a connection.
 	result, err := pb.NewMetaClient(leader.connection).RelayMutation(leader.ctx, &pb.RelayedMutation{
 		Mutation: mutation, ClientName: identity.Name, ClientRole: string(identity.Role), ClientSite: uint32(identity.Site),
