@@ -77,6 +77,11 @@ func (c committer) commitFile(ctx context.Context, link *pb.Link, isReplacement 
 		version.Chunks = append(version.Chunks, &pb.Chunk{Id: chunkID[:], Offset: version.Size, Length: core.MaxChunkSize, Checksum: rand.Uint64(), Locations: uint64(locations), New: true})
 		version.Size += core.MaxChunkSize
 	}
+	if isReplacement { // The cold lookups check the size.
+		last := version.Chunks[len(version.Chunks)-1]
+		version.Size = answer.GetInode().GetVersion().GetSize()
+		last.Length = uint32(version.Size - last.Offset)
+	}
 	commit := &pb.CommitFile{
 		Inode: uint64(id), Link: link, Mode: pb.CommitMode_COMMIT_MODE_REPLACE, BaseVersionId: answer.GetInode().GetVersion().GetId(), Version: version,
 		InitialAttributes: &pb.AttributeChange{Mode: new(uint32(0o664))},
