@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -27,6 +28,8 @@ type NamespaceOptions struct {
 	ChunkCount uint64 `json:"chunk_count"`
 	// CommitsPerSecond is the rate of the phase "commits".
 	CommitsPerSecond float64 `json:"commits_per_second"`
+	// KeepVersions, unless zero, is the retention of every file. The phase "commits" then measures how late expiry is.
+	KeepVersions time.Duration `json:"keep_versions_nanoseconds,omitempty"`
 	// MemoryLimit, unless zero, is the memory_limit of every meta node.
 	MemoryLimit config.Size `json:"memory_limit,omitempty"`
 	// EvictsTables keeps the loaded tables out of the kernel's page cache, as in a namespace that is far larger than memory.
@@ -97,7 +100,7 @@ func (r *namespaceRun) loadTree(ctx context.Context) error {
 	for _, site := range r.cluster.Config().Sites {
 		r.tree.Sites = append(r.tree.Sites, site.ID)
 	}
-	if err := r.setMemoryLimit(); err != nil {
+	if err := errors.Join(r.setMemoryLimit(), r.setRetention(ctx)); err != nil {
 		return err
 	}
 	if err := loader.loadMetaNodes(ctx); err != nil {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -58,8 +59,37 @@ func (r *namespaceRun) commitFiles(ctx context.Context) (string, error) {
 	})
 	summary := latency.buildSummary()
 	r.report.Commits = &summary
-	return fmt.Sprintf("%.0f commits/s of %.0f offered; the meta nodes used %.0f µs of CPU for each", float64(summary.Count)/time.Since(load.startTime).Seconds(),
-		r.options.CommitsPerSecond, usage[config.RoleMeta].CPUSeconds*1e6/float64(max(summary.Count, 1))), nil
+	result := fmt.Sprintf("%.0f commits/s of %.0f offered; the meta nodes used %.0f µs of CPU for each", float64(summary.Count)/time.Since(load.startTime).Seconds(),
+		r.options.CommitsPerSecond, usage[config.RoleMeta].CPUSeconds*1e6/float64(max(summary.Count, 1)))
+	if r.options.KeepVersions == 0 {
+		return result, nil
+	}
+	lag, err := r.measureExpiryLag(ctx, committers[r.tree.GetOwner(0)][0])
+	return fmt.Sprintf("%s; the last version expired %.1f s after it was due", result, lag.Seconds()), err
+}
+
+// setRetention precedes the load, so that the change of the policy scans an empty namespace.
+func (r *namespaceRun) setRetention(ctx context.Context) error {
+	if r.options.KeepVersions == 0 {
+		return nil
+	}
+	return r.target.replacePolicy(ctx, fmt.Sprintf("- {match: /**, keep_versions: %v}\n", config.Duration(r.options.KeepVersions)))
+}
+
+// measureExpiryLag replaces the first file, whose old version then is the last in its owner's expiry queue.
+func (r *namespaceRun) measureExpiryLag(ctx context.Context, owner committer) (time.Duration, error) {
+	link, dueTime := r.tree.GetLink(0), time.Now().Add(r.options.KeepVersions)
+	if err := owner.commitFile(ctx, link, true, r.tree); err != nil {
+		return 0, err
+	}
+	answer, err := owner.QueryOne(ctx, metaclient.NewLookupQuery(core.InodeID(link.GetParent()), string(link.GetName())))
+	for ; err == nil; err = cmp.Or(err, core.Sleep(ctx, joinPollInterval)) {
+		var versions []*pb.Version
+		if versions, err = owner.ListVersions(ctx, core.InodeID(answer.GetInode().GetId())); len(versions) == 1 {
+			break
+		}
+	}
+	return time.Since(dueTime), err
 }
 
 func (c committer) commitFile(ctx context.Context, link *pb.Link, isReplacement bool, tree *studio.Tree) error {

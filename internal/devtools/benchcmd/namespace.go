@@ -26,6 +26,7 @@ tables through hard links; a joining replica needs space for one more copy, and 
 	command.Flags().Uint64Var(&options.FileCount, "files", 3_000_000, "`NUMBER` of files to load")
 	command.Flags().Uint64Var(&options.ChunkCount, "chunks", 1, "`NUMBER` of chunks of each file")
 	command.Flags().Float64Var(&options.CommitsPerSecond, "commit-rate", 6667, "`COMMITS` per second in the phase commits, half of which replace a loaded file")
+	command.Flags().Var((*config.Duration)(&options.KeepVersions), "keep-versions", "keep_versions of every file; the phase commits then reports how late expiry is")
 	command.Flags().Var(&options.MemoryLimit, "memory-limit", "memory_limit of every meta node")
 	command.Flags().BoolVar(&options.EvictsTables, "evict", false, "keep the loaded tables out of the kernel's page cache")
 	command.Flags().StringSliceVar(&options.Phases, "phases", []string{"steady", "survey", "restart"}, "`LIST` of "+strings.Join(bench.ListNamespacePhases(), ", "))
