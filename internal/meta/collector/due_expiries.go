@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 )
 
@@ -19,6 +20,9 @@ const (
 	// Under a backlog, the first scan reads only the entries of the last resumeOverlap, and all of its own once per rewindInterval.
 	resumeOverlap  = time.Second
 	rewindInterval = 30 * time.Second
+	// A scan that starts again steps over the tombstone of every entry that has expired since the last compaction.
+	// So it first waits rewindIdleFactor times as long as it last read, up to rewindInterval.
+	rewindIdleFactor = 100
 )
 
 // expiryScan is a range of the expiry queue, by scheduled time.
@@ -27,7 +31,7 @@ type expiryScan struct {
 	isSelected         expirySelector
 	// lag, unless nil, follows the age of the entries that the scan submits.
 	lag prometheus.Gauge
-	// foreignPageInterval is the pause after a page without an entry to submit.
+	// foreignPageInterval is the time from a page without an entry to submit until the next.
 	foreignPageInterval time.Duration
 }
 
@@ -36,6 +40,11 @@ type expiryScanResult struct {
 	// firstSubmittedTime is where the next scan must start, because a large version can stay due. It is zero if there is none.
 	firstSubmittedTime int64
 	skippedCount       int
+	readDuration       time.Duration
+}
+
+func (r expiryScanResult) getRewindDelay() time.Duration {
+	return min(rewindIdleFactor*r.readDuration, rewindInterval)
 }
 
 func (s expiryScan) recordLag(lag time.Duration) {
@@ -68,6 +77,8 @@ func (c *Collector) expireRecentVersions(ctx context.Context) error {
 		result, err := c.submitExpiries(ctx, scan)
 		if isRewound && result.skippedCount > expiryPageSize {
 			rewindTime = time.Now().Add(rewindInterval)
+		} else if isRewound {
+			rewindTime = now.Add(result.getRewindDelay())
 		}
 		resumeTime = min(now.Add(-resumeOverlap).UnixNano(), cmp.Or(result.firstSubmittedTime, scan.endTime))
 		return err
@@ -81,6 +92,9 @@ func (c *Collector) expireOverdueVersions(ctx context.Context) error {
 		scan.endTime = time.Now().Add(-recentDuration).UnixNano()
 		result, err := c.submitExpiries(ctx, scan)
 		scan.startTime, scan.foreignPageInterval = result.firstSubmittedTime, pollInterval
+		if delay := result.getRewindDelay() - pollInterval; err == nil && scan.startTime == 0 && delay > 0 {
+			return core.Sleep(ctx, delay)
+		}
 		return err
 	})
 }

@@ -28,6 +28,15 @@ type expiringSite struct {
 	readPageCount int
 }
 
+func newExpiringSite(t *testing.T, database *pebble.DB) *expiringSite {
+	s := &expiringSite{t: t, batch: database.NewIndexedBatch(), machine: namespace.NewMachine(1)}
+	sites := []*pb.SiteInfo{{Id: 1, Name: "lon"}, {Id: 2, Name: "van"}}
+	s.applyCommand(&pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: &pb.BootstrapCommand{Sites: sites, ClusterVersion: core.MaxClusterVersion}}})
+	s.applyMutation(&pb.Mutation{Operation: &pb.Mutation_ApplyPolicy{ApplyPolicy: &pb.ApplyPolicy{Source: []byte("rules: [{match: /**, keep_versions: 0}]")}}})
+	s.lease = s.applyMutation(&pb.Mutation{Operation: &pb.Mutation_GrantLease{}}).GetLease()
+	return s
+}
+
 func (s *expiringSite) applyCommand(command *pb.Command) *pb.MutationResult {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -85,11 +94,7 @@ func TestDueExpiriesOfAnotherOwnerAreNotRescannedInEachPass(t *testing.T) {
 	defer database.Close()
 	synctest.Test(t, func(t *testing.T) {
 		const foreignPageCount = 20
-		s := &expiringSite{t: t, batch: database.NewIndexedBatch(), machine: namespace.NewMachine(1)}
-		sites := []*pb.SiteInfo{{Id: 1, Name: "lon"}, {Id: 2, Name: "van"}}
-		s.applyCommand(&pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: &pb.BootstrapCommand{Sites: sites, ClusterVersion: core.MaxClusterVersion}}})
-		s.applyMutation(&pb.Mutation{Operation: &pb.Mutation_ApplyPolicy{ApplyPolicy: &pb.ApplyPolicy{Source: []byte("rules: [{match: /**, keep_versions: 0}]")}}})
-		s.lease = s.applyMutation(&pb.Mutation{Operation: &pb.Mutation_GrantLease{}}).GetLease()
+		s := newExpiringSite(t, database)
 		var foreign core.InodeID
 		for range foreignPageCount * expiryPageSize {
 			foreign = s.addRemovedDirectory(2)
@@ -115,5 +120,30 @@ func TestDueExpiriesOfAnotherOwnerAreNotRescannedInEachPass(t *testing.T) {
 		s.applyCommand(&pb.Command{Step: &pb.Command_Retire{Retire: &pb.RetireSite{Site: 2, Heir: 1}}})
 		time.Sleep(recentDuration)
 		require.True(t, s.hasExpired(foreign), "the heir expires the backlog")
+	})
+}
+
+func TestExpiryKeepsUpWithTenTimesThePeakWhileCommitsAreSlow(t *testing.T) {
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer database.Close()
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount, entriesPerSecond, commitLatency = 12 * expiryPageSize, 6667, 100 * time.Millisecond
+		s := newExpiringSite(t, database)
+		var ids []core.InodeID
+		for range entryCount {
+			ids = append(ids, s.addRemovedDirectory(1))
+		}
+		collector := &Collector{site: 1, options: Options{View: s.viewNamespace, Submit: func(_ context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+			time.Sleep(commitLatency)
+			return s.applyCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: mutation}}), nil
+		}}}
+		startTime := time.Now()
+		_, err := collector.submitExpiries(t.Context(), expiryScan{endTime: startTime.UnixNano(), isSelected: selectAllExpiries})
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), entryCount*time.Second/entriesPerSecond) // In virtual time.
+		for _, id := range ids[expiryPageSize:] {                                       // The history of their directory fills the first page's command.
+			require.True(t, s.hasExpired(id))
+		}
 	})
 }

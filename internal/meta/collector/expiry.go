@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -16,10 +17,11 @@ import (
 )
 
 const (
-	// A page of the expiry queue yields at most one record. Small pages and the
-	// pause between them keep a mass expiry from delaying publishes.
-	expiryPageSize     = 256
-	expiryPageInterval = 10 * time.Millisecond
+	// A page of the expiry queue yields at most one record. A publish waits behind maxExpiryPagesInFlight of them at most,
+	// which sustain ten times the peak while a commit takes 150 ms. Pages start expiryPageInterval apart, or 25,600 entries a second.
+	expiryPageSize         = 256
+	expiryPageInterval     = 10 * time.Millisecond
+	maxExpiryPagesInFlight = 4
 	// retentionPolicyKey stores the policy whose keep_versions the expiry queue reflects.
 	retentionPolicyKey = "collector/retention-policy"
 )
@@ -28,39 +30,51 @@ const (
 type expirySelector func(*namespace.View, namespace.Expiry) (bool, error)
 
 // submitExpiries submits the selected entries of scan.
-// The namespace expires or reschedules each by the active policy.
-func (c *Collector) submitExpiries(ctx context.Context, scan expiryScan) (result expiryScanResult, _ error) {
+// The namespace expires or reschedules each by the active policy, so pages may commit in any order.
+func (c *Collector) submitExpiries(ctx context.Context, scan expiryScan) (result expiryScanResult, err error) {
+	submissions, ctx := errgroup.WithContext(ctx)
+	submissions.SetLimit(maxExpiryPagesInFlight)
+	defer func() { err = cmp.Or(submissions.Wait(), err) }()
 	for after := (namespace.Expiry{Time: scan.startTime}); ; {
-		var page []namespace.Expiry
-		var versions []*pb.Pin
-		err := c.options.View(func(view *namespace.View) (err error) {
-			page, err = view.ListExpiries(after, scan.endTime, expiryPageSize)
-			if err == nil {
-				versions, err = c.selectVersions(view, page, scan.isSelected)
-			}
-			return err
-		})
-		result.skippedCount += len(page) - len(versions)
-		pause := scan.foreignPageInterval
-		if err == nil && len(versions) > 0 {
-			isOwned := func(expiry namespace.Expiry) bool { return expiry.Owner == c.site }
-			dueTime := page[slices.IndexFunc(page, isOwned)].Time
-			pause, result.firstSubmittedTime = expiryPageInterval, cmp.Or(result.firstSubmittedTime, dueTime)
-			scan.recordLag(time.Since(time.Unix(0, dueTime)))
-			_, err = c.options.Submit(ctx, &pb.Mutation{Operation: &pb.Mutation_ExpireVersions{ExpireVersions: &pb.ExpireVersions{Versions: versions}}})
-			submittedExpiries.Add(float64(len(versions)))
+		startTime := time.Now()
+		page, versions, err := c.readExpiryPage(after, scan)
+		if err != nil {
+			return result, err
 		}
-		if err != nil || len(page) < expiryPageSize {
+		result.skippedCount, result.readDuration = result.skippedCount+len(page)-len(versions), result.readDuration+time.Since(startTime)
+		interval := scan.foreignPageInterval
+		if len(versions) > 0 {
+			dueTime := page[slices.IndexFunc(page, func(expiry namespace.Expiry) bool { return expiry.Owner == c.site })].Time
+			interval, result.firstSubmittedTime = expiryPageInterval, cmp.Or(result.firstSubmittedTime, dueTime)
+			scan.recordLag(time.Since(time.Unix(0, dueTime)))
+			submissions.Go(func() error {
+				_, err := c.options.Submit(ctx, &pb.Mutation{Operation: &pb.Mutation_ExpireVersions{ExpireVersions: &pb.ExpireVersions{Versions: versions}}})
+				submittedExpiries.Add(float64(len(versions)))
+				return err
+			})
+		}
+		if len(page) < expiryPageSize {
 			if result.firstSubmittedTime == 0 {
 				scan.recordLag(0)
 			}
-			return result, err
+			return result, nil
 		}
 		after = page[len(page)-1]
-		if err := core.Sleep(ctx, pause); err != nil {
+		if err := core.Sleep(ctx, interval-time.Since(startTime)); err != nil {
 			return result, err
 		}
 	}
+}
+
+// readExpiryPage returns the entries of scan that follow after, and those of them to submit.
+func (c *Collector) readExpiryPage(after namespace.Expiry, scan expiryScan) (page []namespace.Expiry, versions []*pb.Pin, err error) {
+	err = c.options.View(func(view *namespace.View) (err error) {
+		if page, err = view.ListExpiries(after, scan.endTime, expiryPageSize); err == nil {
+			versions, err = c.selectVersions(view, page, scan.isSelected)
+		}
+		return err
+	})
+	return page, versions, err
 }
 
 func (c *Collector) selectVersions(view *namespace.View, page []namespace.Expiry, isSelected expirySelector) ([]*pb.Pin, error) {
