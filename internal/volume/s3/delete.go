@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/minio/minio-go/v7"
@@ -12,7 +13,8 @@ import (
 
 const (
 	// deletionBatchSize is the number of keys in one multi-object delete. S3 allows 1,000, but deletes them partly in turn.
-	deletionBatchSize = 250
+	// A page of core.MaxListCount deletions takes exactly two rounds of maxConcurrentBatchDeletions.
+	deletionBatchSize = 256
 	// maxConcurrentBatchDeletions keeps one call within the 3,500 deletions a second of one S3 partition, at 600 ms a request.
 	maxConcurrentBatchDeletions = 8
 )
@@ -37,17 +39,22 @@ func (b *Bucket) DeleteObjects(ctx context.Context, keys []string) error {
 	return requests.Wait()
 }
 
-// deleteInBatches returns the keys that multi-object deletes have left, as at a service without them. It fails only for a transient cause.
+// deleteInBatches returns the keys that multi-object deletes have left, as at a service without them or
+// one that answers them with a server error. It fails if the service throttles or does not answer, since more requests would not help.
 func (b *Bucket) deleteInBatches(ctx context.Context, keys []string) ([]string, error) {
 	batches := slices.Collect(slices.Chunk(keys, deletionBatchSize))
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(maxConcurrentBatchDeletions)
 	for index := range batches {
 		requests.Go(func() error {
-			return b.sendRequest(ctx, operationDelete, batches[index][0], func() (err error) {
+			err := b.sendRequest(ctx, operationBatchDelete, batches[index][0], func() (err error) {
 				batches[index], err = b.deleteBatch(ctx, batches[index])
 				return err
 			})
+			if response, isAnswered := errors.AsType[minio.ErrorResponse](err); isAnswered && !isThrottled(response) {
+				return nil
+			}
+			return err
 		})
 	}
 	err := requests.Wait()

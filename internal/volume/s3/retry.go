@@ -41,10 +41,11 @@ const (
 	operationList
 	operationDelete
 	operationCopy
+	operationBatchDelete
 	operationCount
 )
 
-var operationNames = [operationCount]string{"HEAD", "PUT", "GET", "LIST", "DELETE", "COPY"}
+var operationNames = [operationCount]string{"HEAD", "PUT", "GET", "LIST", "DELETE", "COPY", "MULTI_DELETE"}
 
 var sentRequests = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "shotfs_bucket_requests_total", Help: `Requests to the bucket. The result is "ok", an HTTP status, or 0 without a response.`,
@@ -169,7 +170,7 @@ func (b *breaker) getProblem() error {
 
 // GetProblem returns the error of a recent request, unless a later request of the same operation succeeded.
 func (b *Bucket) GetProblem() error {
-	for index := range operationCopy { // An upload replaces a failed copy.
+	for index := range operationCopy { // An upload replaces a failed copy, and single deletions a failed batch.
 		if err := b.breakers[index].getProblem(); err != nil {
 			return err
 		}

@@ -71,6 +71,7 @@ func TestMultiObjectDeleteLeavesNoKeyUnaccounted(t *testing.T) {
 		"some denied":         {http.StatusOK, "AccessDenied", 1 + keyCount/10, 0},
 		"some without answer": {http.StatusOK, "InvalidArgument", 1 + keyCount/10, 0},
 		"not implemented":     {http.StatusNotImplemented, "", keyCount, 0},
+		"server error":        {http.StatusInternalServerError, "", keyCount, 0},
 		"throttled":           {http.StatusServiceUnavailable, "", 1, core.KindUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
