@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,7 @@ import (
 var (
 	repairStripeCount = flag.Int("stripes", 200, "the stripes of 4 MiB in BenchmarkRepair")
 	repairSaveRate    = flag.Int("save-rate", 10, "the chunks of 4 MiB that BenchmarkRepair saves a second, or zero")
+	usesHardDisks     = flag.Bool("hard-disks", false, "give each volume of BenchmarkRepair the timing of a hard disk")
 )
 
 // measureSaves saves copies of content at repairSaveRate during run. It returns the 99th percentile of their latencies, in milliseconds.
@@ -52,6 +54,9 @@ func (c *testCluster) measureSaves(content testChunk, run func()) float64 {
 // holders read the same stripes intact, as many at a time, and an eighth more for the write. Run it with -benchtime 1x.
 func BenchmarkRepair(b *testing.B) {
 	const lost = "lon-volume-1"
+	disks := &hardDiskFileSystem{FS: vfs.Default}
+	vfs.Default = disks
+	b.Cleanup(func() { vfs.Default = disks.FS })
 	c, layout := startCluster(b, clusterOptions{siteCount: 1, volumeCount: 12, clusterVersion: core.ClusterVersion5}), stripe.ChooseLayout(12)
 	c.clients[lon].SetClusterVersion(core.ClusterVersion5)
 	for _, s := range c.servers {
@@ -84,6 +89,7 @@ func BenchmarkRepair(b *testing.B) {
 		})
 	}
 	require.NoError(b, loads.Wait())
+	disks.isEnabled.Store(*usesHardDisks)
 
 	readAffected := func() time.Duration {
 		startTime := time.Now()
@@ -110,7 +116,7 @@ func BenchmarkRepair(b *testing.B) {
 	c.setNodeStates(map[string]pb.NodeState{lost: pb.NodeState_NODE_STATE_REMOVED})
 	c.clients[lon].SetNodeStates(c.meta.state.GetNodeStates())
 	var repairDuration time.Duration
-	idleLatency := c.measureSaves(content, func() { time.Sleep(time.Duration(min(*repairSaveRate, 3)) * time.Second) })
+	idleLatency := c.measureSaves(content, func() { time.Sleep(max(time.Duration(min(*repairSaveRate, 3))*time.Second, floor*3/2)) })
 	repairLatency := c.measureSaves(content, func() {
 		startTime := time.Now()
 		c.runPasses(b.Context())
