@@ -181,11 +181,13 @@ func (s *server) readPieceFromDisk(r chunkRange) (core.Blocks, error) {
 
 // readDurableCopy reads all of r, and schedules the repair of a corrupt copy.
 func (s *server) readDurableCopy(r chunkRange) (core.Blocks, error) {
-	defer s.disk.operations.beginOperation()()
+	endLookup := s.disk.operations.beginOperation()
 	info, err := s.disk.findCopy(r.chunk, r.fragment)
-	if err != nil {
+	if endLookup(); err != nil {
 		return core.Blocks{}, err
 	}
+	defer s.acquireReadTurn(r.class)()
+	defer s.disk.operations.beginOperation()()
 	read := s.disk.store.Read
 	if r.class != classDemand {
 		read = s.disk.store.ReadUncached

@@ -45,6 +45,7 @@ type repairQueue struct {
 	added     core.Signal
 
 	missedFragments missedFragmentSet
+	readMutex       sync.Mutex // See acquireReadTurn.
 }
 
 // addCopy schedules the repair of what r could not read. cause has KindCorrupt or KindChunkMissing.
@@ -86,6 +87,16 @@ func (q *repairQueue) listTasks() []repairTask {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return slices.Collect(maps.Values(q.taskByKey))
+}
+
+// acquireReadTurn lets a volume with saves read one copy at a time for repairs, moves and scrubs. Every rebuild reads eight disks, so
+// each disk would otherwise queue about eight reads ahead of a save's write, and again ahead of its sync (journal/repair-and-saves.md).
+func (s *server) acquireReadTurn(class pb.TrafficClass) (release func()) {
+	if class != classRepair || time.Since(s.activeTime.GetTime()) >= loadLifetime {
+		return func() {}
+	}
+	s.repairs.readMutex.Lock()
+	return s.repairs.readMutex.Unlock
 }
 
 func (s *server) runRepairs(ctx context.Context) {
