@@ -60,7 +60,7 @@ func (s *server) rebuildMissedFragment(ctx context.Context, target holding, miss
 	if target.peer.IsDown() || time.Since(missed.saveTime) > maxSweepPause {
 		return nil
 	}
-	isMissing, err := checkTarget(ctx, target, missed.Info)
+	isMissing, err := checkTarget(ctx, target, missed.Info, true)
 	switch {
 	case !isMissing || err != nil:
 	case target.peer.Node.Site != s.node.Site:

@@ -21,6 +21,14 @@ import (
 // maxMovesPerReceiver is shared by the site's volumes, but each may send one. All of them send to an added volume.
 const maxMovesPerReceiver = 32
 
+// Moves leave 1/saveReserveDivisor of a volume's capacity, and at most maxSaveReserve bytes, to saves. They would
+// otherwise take all space that deletions free, for as long as a lost volume's copies do not fit on the others.
+// A chunk that one more loss would destroy is exempt.
+const (
+	saveReserveDivisor = 50
+	maxSaveReserve     = 64 << 30
+)
+
 // errOtherMovePending means that a surplus fragment has been sent, and that its deletion waits for a move which another volume may have postponed.
 var errOtherMovePending = errors.New("a surplus fragment is kept until another volume has moved its fragment of the stripe")
 
@@ -119,9 +127,9 @@ func (s *server) fillTargets(ctx context.Context, p plan, batch *moveBatch) (ful
 		switch {
 		case batch.held.hasCovering(target, p.Stamp) || s.isOwnCopy(p, target):
 		case target.Fragment == p.Fragment:
-			err = s.ensureCopy(ctx, target.peer, p.Info, batch)
+			err = s.ensureCopy(ctx, target.peer, p, batch)
 		default:
-			isMissing, err = checkTarget(ctx, target, p.Info)
+			isMissing, err = checkTarget(ctx, target, p.Info, p.isUnprotected(batch.held))
 		}
 		if core.GetKind(err) == core.KindNoSpace {
 			return target.peer, err
@@ -142,28 +150,37 @@ func (s *server) fillTargets(ctx context.Context, p plan, batch *moveBatch) (ful
 }
 
 // checkTarget queries target again, because another volume may have filled it since the batch
-// was built. It fails with KindNoSpace if the copy is missing and its volume is full.
-func checkTarget(ctx context.Context, target holding, info store.Info) (isMissing bool, err error) {
+// was built. It fails with KindNoSpace if the copy is missing and its volume is full. The reserve for saves counts as full unless mayUseReserve.
+func checkTarget(ctx context.Context, target holding, info store.Info, mayUseReserve bool) (isMissing bool, err error) {
 	if queryHoldings(ctx, target.peer, false, info.DescribeChunk()).hasCovering(target, info.Stamp) {
 		return false, nil
 	}
 	if target.peer.IsSilent() {
 		return false, core.Errorf(core.KindUnavailable, "volume %s does not answer", target.peer.Node.Name)
 	}
-	if status := target.peer.GetStatus(); status != nil && status.GetAvailableBytes() < uint64(target.Fragment.GetFragmentLength(int(info.Length))) {
+	status, neededBytes := target.peer.GetStatus(), uint64(target.Fragment.GetFragmentLength(int(info.Length)))
+	if !mayUseReserve {
+		neededBytes += min(status.GetCapacityBytes()/saveReserveDivisor, maxSaveReserve)
+	}
+	if status != nil && status.GetAvailableBytes() < neededBytes {
 		return true, core.Errorf(core.KindNoSpace, "volume %s has no space for %v", target.peer.Node.Name, target.Key)
 	}
 	return true, nil
 }
 
-// ensureCopy sends this volume's copy to peer unless peer has the same.
-func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, info store.Info, batch *moveBatch) error {
-	slots := batch.getSlots(peer)
+// isUnprotected reports whether held has no more copies of the chunk of p than are needed to read it.
+func (p plan) isUnprotected(held holdings) bool {
+	return !p.isConversion() && len(p.listHeld(held)) <= p.layout.GetRequiredCount()
+}
+
+// ensureCopy sends the copy of p to peer unless peer has the same.
+func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, p plan, batch *moveBatch) error {
+	info, slots := p.Info, batch.getSlots(peer)
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer slots.Release(1)
-	if isMissing, err := checkTarget(ctx, holding{peer, info.GetKey()}, info); !isMissing || err != nil {
+	if isMissing, err := checkTarget(ctx, holding{peer, info.GetKey()}, info, p.isUnprotected(batch.held)); !isMissing || err != nil {
 		return err
 	}
 	blocks, err := s.readDurableCopy(newCopyRange(info.DescribeChunk(), info.Fragment))
@@ -183,7 +200,7 @@ func (s *server) handOverOrphan(ctx context.Context, p plan, batch *moveBatch) e
 		return nil
 	}
 	p.layout, p.targets = p.Fragment.Layout, []holding{{p.targets[0].peer, p.GetKey()}}
-	if err := s.ensureCopy(ctx, p.targets[0].peer, p.Info, batch); err != nil {
+	if err := s.ensureCopy(ctx, p.targets[0].peer, p, batch); err != nil {
 		return err
 	}
 	return s.deleteIfSurplus(ctx, p)

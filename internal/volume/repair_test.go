@@ -175,7 +175,7 @@ func TestRebalancingSkipsACopyThatArrivedAfterTheBatchQuery(t *testing.T) {
 	info := sender.disk.listCopies(chunk.Chunk)[0]
 	receiver := slices.DeleteFunc(sender.network.List(sender.node.Site), sender.network.isSelf)[0]
 	flipBit(t, sender.node.DataDirectory, chunk, 0) // Any attempt to send this copy fails.
-	require.NoError(t, sender.ensureCopy(t.Context(), receiver, info, &moveBatch{slotCount: 1}))
+	require.NoError(t, sender.ensureCopy(t.Context(), receiver, plan{Info: info}, &moveBatch{slotCount: 1}))
 }
 
 func TestRebalancingThatSkipsABrieflySilentVolumeIsIncomplete(t *testing.T) {
