@@ -131,3 +131,14 @@ func TestMissedTicksDelayAnOutageOnlyInAPausedProcess(t *testing.T) {
 		require.Equal(t, expected, monitor.IsDown(), "counted silence of %v", countedSilence)
 	}
 }
+
+func TestSlowProcessDetectsAnOutageInTime(t *testing.T) {
+	for tickGap, expected := range map[time.Duration]bool{400 * time.Millisecond: true, core.OutageTimeout / 2: false} {
+		monitor := NewMonitor("peer", 0, nil)
+		monitor.silentSince = time.Now().Add(-core.OutageTimeout)
+		for range core.OutageTimeout / tickGap {
+			monitor.recordTick(false, tickGap)
+		}
+		require.Equal(t, expected, monitor.IsDown(), "a tick every %v", tickGap)
+	}
+}

@@ -22,6 +22,8 @@ const (
 	probeTimeout = core.RemoteTimeout
 	// minCountedSilence is how much of core.OutageTimeout the ticks must cover. A busy process misses some, and a paused one all.
 	minCountedSilence = core.OutageTimeout * 2 / 3
+	// maxSlowTickGap is the longest gap between ticks that shows this process to be slow, and not paused. A slow one still sees answers.
+	maxSlowTickGap = 500 * time.Millisecond
 	// One failed probe proves no outage: a connection may have broken while this process was paused.
 	downFailureCount = 2
 
@@ -71,6 +73,7 @@ type Monitor struct {
 	minTime      time.Time
 	sampleCount  int
 	silence      time.Duration // Within the running probe.
+	slowSilence  time.Duration // What the ticks of silence have missed in gaps of at most maxSlowTickGap.
 	margin       time.Duration
 	marginTime   time.Time // When margin was last raised.
 }
@@ -101,15 +104,15 @@ func (m *Monitor) runProbe() {
 	go func() { result <- m.probe(ctx) }()
 	ticker := time.NewTicker(silenceTick)
 	defer ticker.Stop()
-	for readCount := m.getReadCount(); ; {
+	for readCount, tickTime := m.getReadCount(), time.Now(); ; {
 		select {
 		case err := <-result:
 			m.finishProbe(err)
 			return
 		case <-ticker.C:
-			previousCount := readCount
-			readCount = m.getReadCount()
-			if m.recordTick(readCount != previousCount) >= probeTimeout {
+			previousCount, previousTime := readCount, tickTime
+			readCount, tickTime = m.getReadCount(), time.Now()
+			if m.recordTick(readCount != previousCount, tickTime.Sub(previousTime)) >= probeTimeout {
 				cancel()
 			}
 		}
@@ -117,7 +120,7 @@ func (m *Monitor) runProbe() {
 }
 
 // recordTick returns the silence so far.
-func (m *Monitor) recordTick(hasReceived bool) time.Duration {
+func (m *Monitor) recordTick(hasReceived bool, gap time.Duration) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if hasReceived {
@@ -125,6 +128,9 @@ func (m *Monitor) recordTick(hasReceived bool) time.Duration {
 		m.silentSince = time.Now()
 	} else {
 		m.silence += silenceTick
+		if gap <= maxSlowTickGap {
+			m.slowSilence += gap - silenceTick
+		}
 	}
 	return m.silence
 }
@@ -134,8 +140,11 @@ func (m *Monitor) endSilence() {
 	if m.failureCount == 0 && m.silence > min(m.roundTrip, marginStep)+marginStep {
 		m.margin, m.marginTime = min(m.getMargin()+marginStep, maxMargin), time.Now()
 	}
-	m.silence, m.silentSince, m.failureCount = 0, time.Time{}, 0
+	m.silence, m.slowSilence, m.silentSince, m.failureCount = 0, 0, time.Time{}, 0
 }
+
+// getObservedSilence returns the silence during which this process was not paused. The caller holds mutex.
+func (m *Monitor) getObservedSilence() time.Duration { return m.silence + max(m.slowSilence, 0) }
 
 // getMargin returns the margin unless it has expired. The caller holds mutex.
 func (m *Monitor) getMargin() time.Duration {
@@ -151,10 +160,10 @@ func (m *Monitor) finishProbe(err error) {
 	m.isProbing, m.isDegraded = false, errors.Is(err, ErrDegraded)
 	if err != nil && !m.isDegraded {
 		m.failureCount++
-		if m.silence >= core.OutageTimeout {
+		if m.getObservedSilence() >= core.OutageTimeout {
 			m.failureCount = max(m.failureCount, downFailureCount)
 		}
-		m.silence = 0
+		m.silence, m.slowSilence = 0, 0
 		return
 	}
 	m.endSilence()
@@ -241,7 +250,7 @@ func (m *Monitor) IsSilent() bool { return m.getHealth() == healthSilent }
 func (m *Monitor) IsDown() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isSilentByClock := m.silence >= minCountedSilence && time.Since(m.silentSince) >= core.OutageTimeout
+	isSilentByClock := m.getObservedSilence() >= minCountedSilence && time.Since(m.silentSince) >= core.OutageTimeout
 	return m.silence >= core.OutageTimeout || isSilentByClock || m.hasFailedFor(core.OutageTimeout)
 }
 
@@ -265,7 +274,7 @@ func (m *Monitor) GetOutageDuration() time.Duration {
 		return 0
 	}
 	if m.failureCount < downFailureCount {
-		return m.silence // Unlike the clock, it leaves out a pause of this process.
+		return m.getObservedSilence() // Unlike the clock, it leaves out a pause of this process.
 	}
 	return time.Since(m.silentSince)
 }
