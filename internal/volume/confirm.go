@@ -42,6 +42,7 @@ type confirmation struct {
 
 	mutex            sync.Mutex
 	locations        []uint64
+	damagedLocations []uint64 // Nil unless verify.
 	stalledLocations core.LocationSet
 	bucketErr        error                     // Why the bucket gave no answer. Only the call for the bucket sets it.
 	remainingVolumes map[int][]*peers.Peer     // By chunk index: the volumes of this site still to ask.
@@ -67,6 +68,11 @@ func (c *confirmation) addResponse(indexes []int, location core.Location, respon
 	defer c.mutex.Unlock()
 	for position, locations := range response.GetLocations() {
 		c.locations[indexes[position]] |= locations
+	}
+	for position, locations := range response.GetDamagedLocations() {
+		if c.verify {
+			c.damagedLocations[indexes[position]] |= locations
+		}
 	}
 	for encoded, fragment := range decodeFragments(response) {
 		index := indexes[encoded.GetChunkIndex()]
@@ -136,6 +142,9 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 	c := &confirmation{chunks: request.GetChunks(), verify: request.GetVerify(), locations: make([]uint64, len(request.GetChunks()))}
 	c.fragments, c.bucketReader = map[int][]stripe.Fragment{}, core.SiteID(request.GetBucketReaderSite())
 	c.checksumInBucket = request.GetChecksumInBucket()
+	if c.verify {
+		c.damagedLocations = make([]uint64, len(c.chunks))
+	}
 	inScope := core.NewLocationSet(s.location)
 	if request.GetScope() < scopeSite {
 		inScope |= s.network.getRemoteLocations()
@@ -172,7 +181,7 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 		// Not KindUnavailable: the client would repeat the request on every volume.
 		return nil, core.Errorf(core.KindUnreachable, "the state of the bucket's copy is unknown: %w", c.bucketErr)
 	}
-	return &pb.ConfirmChunksResponse{Locations: c.locations, StalledLocations: uint64(c.stalledLocations)}, ctx.Err()
+	return &pb.ConfirmChunksResponse{Locations: c.locations, DamagedLocations: c.damagedLocations, StalledLocations: uint64(c.stalledLocations)}, ctx.Err()
 }
 
 // isObjectVerification reports whether request verifies one object of the bucket and nothing else, and not for a save.
@@ -330,7 +339,7 @@ type confirmedCopy struct {
 }
 
 func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
-	copies, err := s.listReliableCopies(ctx, request.GetChunks(), request.GetVerify())
+	copies, corruptIndexes, err := s.listReliableCopies(ctx, request.GetChunks(), request.GetVerify())
 	// A returning volume may have missed deletions. Until its first sweep has
 	// completed, a copy counts only if the namespace does not declare it garbage.
 	if err == nil && !s.isInventoryChecked.Load() && !request.GetIncludeGarbage() {
@@ -341,6 +350,12 @@ func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksReq
 	}
 	chunkCount := len(request.GetChunks())
 	response := &pb.ConfirmChunksResponse{Locations: make([]uint64, chunkCount), Stamps: slices.Repeat([]*pb.ChunkStamp{{}}, chunkCount)}
+	if len(corruptIndexes) > 0 {
+		response.DamagedLocations = make([]uint64, chunkCount)
+	}
+	for _, index := range corruptIndexes {
+		response.DamagedLocations[index] = uint64(core.NewLocationSet(s.location))
+	}
 	for _, c := range copies {
 		if c.Fragment.IsCoded() {
 			response.Fragments = append(response.Fragments, &pb.HeldFragment{ChunkIndex: uint32(c.chunkIndex), Fragment: c.Fragment.Pack(), Stamp: c.EncodeStamp()})
@@ -351,8 +366,8 @@ func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksReq
 	return response, nil
 }
 
-// listReliableCopies returns this volume's copies of chunks that are neither corrupt nor about to be deleted.
-func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, verify bool) (copies []confirmedCopy, err error) {
+// listReliableCopies returns this volume's copies of chunks that are neither corrupt nor about to be deleted, and the indexes of the chunks with a corrupt one.
+func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, verify bool) (copies []confirmedCopy, corruptIndexes []int, err error) {
 	isSurplus := map[any]bool{} // The marks are read before the copies: see deleteIfSurplus.
 	for key := range s.surplusCopies.Range {
 		isSurplus[key] = true
@@ -363,7 +378,7 @@ func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, ver
 	}
 	infosByIndex, err := s.disk.getInfos(ids...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for index, infos := range infosByIndex {
 		for _, info := range infos {
@@ -374,12 +389,14 @@ func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, ver
 			if err == nil && verify && ctx.Err() == nil {
 				_, err = s.readDurableCopy(newCopyRange(chunks[index], info.Fragment))
 			}
-			if err == nil && !s.repairs.isCorrupt(info.GetKey()) {
+			if core.GetKind(err) == core.KindCorrupt || err == nil && s.repairs.isCorrupt(info.GetKey()) {
+				corruptIndexes = append(corruptIndexes, index)
+			} else if err == nil {
 				copies = append(copies, confirmedCopy{info, index})
 			}
 		}
 	}
-	return copies, ctx.Err()
+	return copies, corruptIndexes, ctx.Err()
 }
 
 func (s *server) omitGarbage(ctx context.Context, copies []confirmedCopy) (kept []confirmedCopy, err error) {

@@ -14,7 +14,7 @@ import (
 )
 
 // DeleteChunks implements pb.VolumeServer.
-func (s *server) DeleteChunks(ctx context.Context, request *pb.DeleteChunksRequest) (*pb.VolumeAcknowledgement, error) {
+func (s *server) DeleteChunks(ctx context.Context, request *pb.DeleteChunksRequest) (*pb.DeleteChunksResponse, error) {
 	err := validateCount(len(request.GetDeletions()))
 	for _, deletion := range request.GetDeletions() {
 		_, parseErr := core.ParseChunkID(deletion.GetId())
@@ -38,7 +38,21 @@ func (s *server) DeleteChunks(ctx context.Context, request *pb.DeleteChunksReque
 	default:
 		err = core.Errorf(core.KindInvalid, "deletion target %v is unknown or not configured", target)
 	}
-	return &pb.VolumeAcknowledgement{}, err
+	if err != nil || request.HeldGroupsDigest == nil {
+		return &pb.DeleteChunksResponse{}, err
+	}
+	return s.describeHeldGroups(request.GetHeldGroupsDigest()), nil
+}
+
+func (s *server) describeHeldGroups(expectedDigest uint64) *pb.DeleteChunksResponse {
+	var groups core.GroupSet
+	if !s.disk.store.AddHeldGroups(&groups) {
+		return &pb.DeleteChunksResponse{}
+	}
+	if s.disk.cache.AddHeldGroups(&groups); groups.GetDigest() == expectedDigest {
+		return &pb.DeleteChunksResponse{HasExpectedGroups: true}
+	}
+	return &pb.DeleteChunksResponse{HeldGroups: groups[:]}
 }
 
 // checkDeletionTarget fails unless the namespace may delete from target. A

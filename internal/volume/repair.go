@@ -29,6 +29,8 @@ const (
 	scrubRate        = 32 << 20
 	scrubPauseFactor = 3
 	minScrubPause    = time.Minute
+
+	segmentCheckPause = 15 * time.Second
 )
 
 // repairTask is a corrupt copy on this volume, or a chunk that the site should hold and does not.
@@ -103,6 +105,7 @@ func (s *server) runRepairs(ctx context.Context) {
 	var rebuilds sync.WaitGroup // They may wait for another volume's disk, which must not delay these repairs.
 	defer rebuilds.Wait()
 	rebuilds.Go(func() { s.runMissedFragmentRebuilds(ctx) })
+	rebuilds.Go(func() { s.runSegmentChecks(ctx) })
 	core.RunPeriodically(ctx, 0, func() {
 		added := s.repairs.added.Next()
 		var repairs errgroup.Group
@@ -124,6 +127,21 @@ func (s *server) runRepairs(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	})
+}
+
+// runSegmentChecks schedules the repair of the copies whose segment file is missing, at the start and then periodically.
+func (s *server) runSegmentChecks(ctx context.Context) {
+	for pause := time.Duration(0); core.Sleep(ctx, pause) == nil; {
+		start := time.Now()
+		infos, err := s.disk.store.ListCopiesWithoutFile(maxRepairCount)
+		for _, info := range infos {
+			if r := newCopyRange(info.DescribeChunk(), info.Fragment); ctx.Err() == nil && !s.repairs.isCorrupt(info.GetKey()) {
+				_, _ = s.readDurableCopy(r) // Its failure schedules the repair.
+			}
+		}
+		reportPass(ctx, "segment_check", err)
+		pause = max(scrubPauseFactor*time.Since(start), segmentCheckPause)
+	}
 }
 
 // repairChunk replaces a corrupt copy only once it has all the right bytes: the

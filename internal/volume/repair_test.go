@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -70,9 +72,58 @@ func TestVerifyRepairsTheSecondLocalCopy(t *testing.T) {
 	chunk := c.saveChunk(frameSize)
 	secondName := c.rankVolumes(lon, chunk)[1]
 	flipBit(t, c.GetNode(secondName).DataDirectory, chunk, 0)
-	_, err := c.clients[lon].Verify(t.Context(), []*pb.Chunk{chunk.Chunk})
+	intact, damaged, err := c.clients[lon].VerifyCopies(t.Context(), []*pb.Chunk{chunk.Chunk}, 0)
 	require.NoError(t, err)
+	require.Equal(t, []core.LocationSet{core.NewLocationSet(lon)}, intact)
+	require.Equal(t, intact, damaged)
 	c.waitForIntactCopy(secondName, chunk)
+}
+
+func TestMissingSegmentIsRepairedWithoutARead(t *testing.T) {
+	t.Parallel()
+	const name = "lon-volume-1"
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
+	chunk, deleted, directory := c.saveChunk(frameSize), c.saveChunk(frameSize), c.GetNode(name).DataDirectory
+	for path := range findPattern(t, directory, chunk.data[:32]) {
+		require.NoError(t, os.Remove(path))
+	}
+	// Neither a deletion nor a save may create a file that hides the loss.
+	require.NoError(t, c.newAdministrator(lon).DeleteFromVolume(t.Context(), name, []*pb.ChunkDeletion{{Id: deleted.GetId()}}))
+	later := c.saveChunk(frameSize)
+	c.stopVolume(name)
+	c.startVolume(name)
+	c.waitForIntactCopy(name, chunk)
+	c.waitForIntactCopy(name, later)
+}
+
+func TestRepairLeavesSpaceForSaves(t *testing.T) {
+	t.Parallel()
+	const capacity = 100 * stripe.MinChunkLength
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 6, clusterVersion: core.ClusterVersion5, edit: func(cluster *config.Cluster) {
+		for index := range cluster.Sites[0].Nodes {
+			cluster.Sites[0].Nodes[index].Capacity = capacity
+		}
+	}})
+	c.clients[lon].SetClusterVersion(core.ClusterVersion5)
+	c.waitForGroupIndexes()
+	layout := stripe.ChooseLayout(6)
+	chunk, holders := c.putChunk(layout, 0, 1)
+	c.deleteCopies(chunk, holders[1])
+	for _, s := range c.servers {
+		s.disk.pendingBytes.Add(s.disk.getSpace().available - capacity/saveReserveDivisor)
+	}
+	rebalance := func() error {
+		for _, peer := range c.servers[holders[0]].network.List(1) {
+			c.waitUntil("a heartbeat with the free space", func() bool { return peer.GetStatus().GetAvailableBytes() <= capacity/saveReserveDivisor })
+		}
+		return c.servers[holders[0]].rebalanceDisk(t.Context())
+	}
+	coretest.RequireKind(t, core.KindNoSpace, rebalance())
+	require.Len(t, c.listHolders(lon, chunk), layout.GetWidth()-1)
+
+	c.deleteCopies(chunk, holders[2])
+	require.NoError(t, rebalance(), "one more loss would destroy the chunk")
+	require.Len(t, c.listHolders(lon, chunk), layout.GetWidth())
 }
 
 func TestCorruptCopiesAreNeitherServedNorVerified(t *testing.T) {

@@ -1555,10 +1555,11 @@ func (x *ConfirmChunksRequest) GetRequiredLocationCount() uint32 {
 
 type ConfirmChunksResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	Locations        []uint64               `protobuf:"varint,1,rep,packed,name=locations,proto3" json:"locations,omitempty"`                                 // One core.LocationSet for each chunk.
-	Stamps           []*ChunkStamp          `protobuf:"bytes,2,rep,name=stamps,proto3" json:"stamps,omitempty"`                                               // With VOLUME_SCOPE_NODE: one for each chunk.
-	Fragments        []*HeldFragment        `protobuf:"bytes,20,rep,name=fragments,proto3" json:"fragments,omitempty"`                                        // With VOLUME_SCOPE_NODE, where the other fields describe whole copies.
-	StalledLocations uint64                 `protobuf:"varint,21,opt,name=stalled_locations,json=stalledLocations,proto3" json:"stalled_locations,omitempty"` // With required_location_count: the core.LocationSet of those that timed out.
+	Locations        []uint64               `protobuf:"varint,1,rep,packed,name=locations,proto3" json:"locations,omitempty"`                                        // One core.LocationSet for each chunk.
+	Stamps           []*ChunkStamp          `protobuf:"bytes,2,rep,name=stamps,proto3" json:"stamps,omitempty"`                                                      // With VOLUME_SCOPE_NODE: one for each chunk.
+	Fragments        []*HeldFragment        `protobuf:"bytes,20,rep,name=fragments,proto3" json:"fragments,omitempty"`                                               // With VOLUME_SCOPE_NODE, where the other fields describe whole copies.
+	StalledLocations uint64                 `protobuf:"varint,21,opt,name=stalled_locations,json=stalledLocations,proto3" json:"stalled_locations,omitempty"`        // With required_location_count: the core.LocationSet of those that timed out.
+	DamagedLocations []uint64               `protobuf:"varint,30,rep,packed,name=damaged_locations,json=damagedLocations,proto3" json:"damaged_locations,omitempty"` // Empty, or for each chunk the core.LocationSet of the sites that have found a corrupt copy.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1619,6 +1620,13 @@ func (x *ConfirmChunksResponse) GetStalledLocations() uint64 {
 		return x.StalledLocations
 	}
 	return 0
+}
+
+func (x *ConfirmChunksResponse) GetDamagedLocations() []uint64 {
+	if x != nil {
+		return x.DamagedLocations
+	}
+	return nil
 }
 
 // HeldFragment is a coded fragment on the responding volume.
@@ -2131,11 +2139,12 @@ func (x *ReadBatchResponse) GetContents() [][]byte {
 }
 
 type DeleteChunksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        DeletionTarget         `protobuf:"varint,1,opt,name=target,proto3,enum=shotfs.v1.DeletionTarget" json:"target,omitempty"`
-	Deletions     []*ChunkDeletion       `protobuf:"bytes,2,rep,name=deletions,proto3" json:"deletions,omitempty"` // At most core.MaxListCount.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Target           DeletionTarget         `protobuf:"varint,1,opt,name=target,proto3,enum=shotfs.v1.DeletionTarget" json:"target,omitempty"`
+	Deletions        []*ChunkDeletion       `protobuf:"bytes,2,rep,name=deletions,proto3" json:"deletions,omitempty"`                                                 // At most core.MaxListCount.
+	HeldGroupsDigest *uint64                `protobuf:"fixed64,3,opt,name=held_groups_digest,json=heldGroupsDigest,proto3,oneof" json:"held_groups_digest,omitempty"` // Asks for the response's fields. It is that of the core.GroupSet which the caller expects.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeleteChunksRequest) Reset() {
@@ -2182,6 +2191,66 @@ func (x *DeleteChunksRequest) GetDeletions() []*ChunkDeletion {
 	return nil
 }
 
+func (x *DeleteChunksRequest) GetHeldGroupsDigest() uint64 {
+	if x != nil && x.HeldGroupsDigest != nil {
+		return *x.HeldGroupsDigest
+	}
+	return 0
+}
+
+// DeleteChunksResponse has the placement groups of all chunks that the volume stores, caches or is fetching. Without either field they are unknown.
+type DeleteChunksResponse struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	HasExpectedGroups bool                   `protobuf:"varint,1,opt,name=has_expected_groups,json=hasExpectedGroups,proto3" json:"has_expected_groups,omitempty"`
+	HeldGroups        []byte                 `protobuf:"bytes,2,opt,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"` // Otherwise: a core.GroupSet.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *DeleteChunksResponse) Reset() {
+	*x = DeleteChunksResponse{}
+	mi := &file_volume_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteChunksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteChunksResponse) ProtoMessage() {}
+
+func (x *DeleteChunksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteChunksResponse.ProtoReflect.Descriptor instead.
+func (*DeleteChunksResponse) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DeleteChunksResponse) GetHasExpectedGroups() bool {
+	if x != nil {
+		return x.HasExpectedGroups
+	}
+	return false
+}
+
+func (x *DeleteChunksResponse) GetHeldGroups() []byte {
+	if x != nil {
+		return x.HeldGroups
+	}
+	return nil
+}
+
 type StoreChunkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chunk         *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"` // Its generation and lease form the stamp of the copy.
@@ -2198,7 +2267,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[29]
+	mi := &file_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2279,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[29]
+	mi := &file_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2292,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{29}
+	return file_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -2296,7 +2365,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[30]
+	mi := &file_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2377,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[30]
+	mi := &file_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2390,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{30}
+	return file_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -2375,7 +2444,7 @@ type AcquireBandwidthResponse struct {
 
 func (x *AcquireBandwidthResponse) Reset() {
 	*x = AcquireBandwidthResponse{}
-	mi := &file_volume_proto_msgTypes[31]
+	mi := &file_volume_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2456,7 @@ func (x *AcquireBandwidthResponse) String() string {
 func (*AcquireBandwidthResponse) ProtoMessage() {}
 
 func (x *AcquireBandwidthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[31]
+	mi := &file_volume_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2469,7 @@ func (x *AcquireBandwidthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthResponse.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{31}
+	return file_volume_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcquireBandwidthResponse) GetIsCongested() bool {
@@ -2419,7 +2488,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[32]
+	mi := &file_volume_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2500,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[32]
+	mi := &file_volume_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2513,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{32}
+	return file_volume_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -2487,7 +2556,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[33]
+	mi := &file_volume_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2568,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[33]
+	mi := &file_volume_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2581,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{33}
+	return file_volume_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -2700,7 +2769,7 @@ type RebalanceRecord struct {
 
 func (x *RebalanceRecord) Reset() {
 	*x = RebalanceRecord{}
-	mi := &file_volume_proto_msgTypes[34]
+	mi := &file_volume_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2781,7 @@ func (x *RebalanceRecord) String() string {
 func (*RebalanceRecord) ProtoMessage() {}
 
 func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[34]
+	mi := &file_volume_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2794,7 @@ func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRecord.ProtoReflect.Descriptor instead.
 func (*RebalanceRecord) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{34}
+	return file_volume_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RebalanceRecord) GetIncarnations() map[string]uint64 {
@@ -2749,7 +2818,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[35]
+	mi := &file_volume_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2830,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[35]
+	mi := &file_volume_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2843,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{35}
+	return file_volume_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -2949,12 +3018,13 @@ const file_volume_proto_rawDesc = "" +
 	"\x12bucket_reader_site\x18\n" +
 	" \x01(\rR\x10bucketReaderSite\x12,\n" +
 	"\x12checksum_in_bucket\x182 \x01(\bR\x10checksumInBucket\x126\n" +
-	"\x17required_location_count\x183 \x01(\rR\x15requiredLocationCount\"\xc8\x01\n" +
+	"\x17required_location_count\x183 \x01(\rR\x15requiredLocationCount\"\xf5\x01\n" +
 	"\x15ConfirmChunksResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x03(\x04R\tlocations\x12-\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06stamps\x125\n" +
 	"\tfragments\x18\x14 \x03(\v2\x17.shotfs.v1.HeldFragmentR\tfragments\x12+\n" +
-	"\x11stalled_locations\x18\x15 \x01(\x04R\x10stalledLocations\"x\n" +
+	"\x11stalled_locations\x18\x15 \x01(\x04R\x10stalledLocations\x12+\n" +
+	"\x11damaged_locations\x18\x1e \x03(\x04R\x10damagedLocations\"x\n" +
 	"\fHeldFragment\x12\x1f\n" +
 	"\vchunk_index\x18\x01 \x01(\rR\n" +
 	"chunkIndex\x12\x1a\n" +
@@ -2992,10 +3062,16 @@ const file_volume_proto_rawDesc = "" +
 	"\vbyte_counts\x18\x01 \x03(\rR\n" +
 	"byteCounts\"/\n" +
 	"\x11ReadBatchResponse\x12\x1a\n" +
-	"\bcontents\x18\x01 \x03(\fR\bcontents\"\x80\x01\n" +
+	"\bcontents\x18\x01 \x03(\fR\bcontents\"\xca\x01\n" +
 	"\x13DeleteChunksRequest\x121\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x19.shotfs.v1.DeletionTargetR\x06target\x126\n" +
-	"\tdeletions\x18\x02 \x03(\v2\x18.shotfs.v1.ChunkDeletionR\tdeletions\"\x9f\x02\n" +
+	"\tdeletions\x18\x02 \x03(\v2\x18.shotfs.v1.ChunkDeletionR\tdeletions\x121\n" +
+	"\x12held_groups_digest\x18\x03 \x01(\x06H\x00R\x10heldGroupsDigest\x88\x01\x01B\x15\n" +
+	"\x13_held_groups_digest\"g\n" +
+	"\x14DeleteChunksResponse\x12.\n" +
+	"\x13has_expected_groups\x18\x01 \x01(\bR\x11hasExpectedGroups\x12\x1f\n" +
+	"\vheld_groups\x18\x02 \x01(\fR\n" +
+	"heldGroups\"\x9f\x02\n" +
 	"\x11StoreChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12,\n" +
@@ -3077,7 +3153,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\xcb\x0e\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\xca\x0e\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12M\n" +
 	"\n" +
@@ -3091,8 +3167,8 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eReplicateChunk\x12 .shotfs.v1.ReplicateChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12J\n" +
 	"\x0eReplicateBatch\x12\x15.shotfs.v1.ChunkBatch\x1a!.shotfs.v1.ReplicateBatchResponse\x12A\n" +
 	"\x10CountCachedBytes\x12\x15.shotfs.v1.ChunkBatch\x1a\x16.shotfs.v1.CachedBytes\x12M\n" +
-	"\x10CopyChunkOffSite\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse\x12P\n" +
-	"\fDeleteChunks\x12\x1e.shotfs.v1.DeleteChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12?\n" +
+	"\x10CopyChunkOffSite\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse\x12O\n" +
+	"\fDeleteChunks\x12\x1e.shotfs.v1.DeleteChunksRequest\x1a\x1f.shotfs.v1.DeleteChunksResponse\x12?\n" +
 	"\tReadStamp\x12\x1b.shotfs.v1.ReadStampRequest\x1a\x15.shotfs.v1.StoreStamp\x12L\n" +
 	"\n" +
 	"WriteStamp\x12\x1c.shotfs.v1.WriteStampRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
@@ -3123,7 +3199,7 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),                // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                 // 1: shotfs.v1.VolumeScope
@@ -3157,100 +3233,101 @@ var file_volume_proto_goTypes = []any{
 	(*CachedBytes)(nil),              // 29: shotfs.v1.CachedBytes
 	(*ReadBatchResponse)(nil),        // 30: shotfs.v1.ReadBatchResponse
 	(*DeleteChunksRequest)(nil),      // 31: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),        // 32: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil),  // 33: shotfs.v1.AcquireBandwidthRequest
-	(*AcquireBandwidthResponse)(nil), // 34: shotfs.v1.AcquireBandwidthResponse
-	(*VolumeStatusRequest)(nil),      // 35: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),             // 36: shotfs.v1.VolumeStatus
-	(*RebalanceRecord)(nil),          // 37: shotfs.v1.RebalanceRecord
-	(*VolumeLinkStatus)(nil),         // 38: shotfs.v1.VolumeLinkStatus
-	nil,                              // 39: shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
-	nil,                              // 40: shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
-	nil,                              // 41: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	nil,                              // 42: shotfs.v1.RebalanceRecord.IncarnationsEntry
-	(*Chunk)(nil),                    // 43: shotfs.v1.Chunk
-	(*Error)(nil),                    // 44: shotfs.v1.Error
-	(*ChunkStamp)(nil),               // 45: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),            // 46: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                   // 47: shotfs.v1.NodeState
-	(*StoreProgress)(nil),            // 48: shotfs.v1.StoreProgress
-	(*ReadStampRequest)(nil),         // 49: shotfs.v1.ReadStampRequest
-	(*WriteStampRequest)(nil),        // 50: shotfs.v1.WriteStampRequest
-	(*SetDigestsRequest)(nil),        // 51: shotfs.v1.SetDigestsRequest
-	(*StoreStamp)(nil),               // 52: shotfs.v1.StoreStamp
-	(*SetDigestsResponse)(nil),       // 53: shotfs.v1.SetDigestsResponse
+	(*DeleteChunksResponse)(nil),     // 32: shotfs.v1.DeleteChunksResponse
+	(*StoreChunkRequest)(nil),        // 33: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil),  // 34: shotfs.v1.AcquireBandwidthRequest
+	(*AcquireBandwidthResponse)(nil), // 35: shotfs.v1.AcquireBandwidthResponse
+	(*VolumeStatusRequest)(nil),      // 36: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),             // 37: shotfs.v1.VolumeStatus
+	(*RebalanceRecord)(nil),          // 38: shotfs.v1.RebalanceRecord
+	(*VolumeLinkStatus)(nil),         // 39: shotfs.v1.VolumeLinkStatus
+	nil,                              // 40: shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	nil,                              // 41: shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
+	nil,                              // 42: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	nil,                              // 43: shotfs.v1.RebalanceRecord.IncarnationsEntry
+	(*Chunk)(nil),                    // 44: shotfs.v1.Chunk
+	(*Error)(nil),                    // 45: shotfs.v1.Error
+	(*ChunkStamp)(nil),               // 46: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),            // 47: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                   // 48: shotfs.v1.NodeState
+	(*StoreProgress)(nil),            // 49: shotfs.v1.StoreProgress
+	(*ReadStampRequest)(nil),         // 50: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),        // 51: shotfs.v1.WriteStampRequest
+	(*SetDigestsRequest)(nil),        // 52: shotfs.v1.SetDigestsRequest
+	(*StoreStamp)(nil),               // 53: shotfs.v1.StoreStamp
+	(*SetDigestsResponse)(nil),       // 54: shotfs.v1.SetDigestsResponse
 }
 var file_volume_proto_depIdxs = []int32{
-	43, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	44, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	6,  // 1: shotfs.v1.SaveChunkRequest.push:type_name -> shotfs.v1.PushOrder
 	0,  // 2: shotfs.v1.PushOrder.traffic_class:type_name -> shotfs.v1.TrafficClass
-	43, // 3: shotfs.v1.OfferChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	44, // 3: shotfs.v1.OfferChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	6,  // 4: shotfs.v1.OfferChunkRequest.order:type_name -> shotfs.v1.PushOrder
 	5,  // 5: shotfs.v1.SaveStripeRequest.header:type_name -> shotfs.v1.SaveChunkRequest
-	39, // 6: shotfs.v1.SaveStripeRequest.missed_fragment_by_node:type_name -> shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
-	40, // 7: shotfs.v1.SaveStripeRequest.missed_off_site:type_name -> shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
+	40, // 6: shotfs.v1.SaveStripeRequest.missed_fragment_by_node:type_name -> shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	41, // 7: shotfs.v1.SaveStripeRequest.missed_off_site:type_name -> shotfs.v1.SaveStripeRequest.MissedOffSiteEntry
 	11, // 8: shotfs.v1.SaveStripeResponse.plan:type_name -> shotfs.v1.StripePlan
 	12, // 9: shotfs.v1.StripePlan.direct:type_name -> shotfs.v1.DirectRoute
-	43, // 10: shotfs.v1.AssembleChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	44, // 10: shotfs.v1.AssembleChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	6,  // 11: shotfs.v1.AssembleChunkRequest.push:type_name -> shotfs.v1.PushOrder
-	43, // 12: shotfs.v1.FragmentHeader.chunk:type_name -> shotfs.v1.Chunk
-	44, // 13: shotfs.v1.FragmentResponse.error:type_name -> shotfs.v1.Error
-	43, // 14: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
+	44, // 12: shotfs.v1.FragmentHeader.chunk:type_name -> shotfs.v1.Chunk
+	45, // 13: shotfs.v1.FragmentResponse.error:type_name -> shotfs.v1.Error
+	44, // 14: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
 	5,  // 15: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
 	1,  // 16: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	43, // 17: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	44, // 17: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 18: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
 	1,  // 19: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
 	19, // 20: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	43, // 21: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	44, // 21: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 22: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	45, // 23: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	46, // 23: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
 	22, // 24: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
-	45, // 25: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
-	43, // 26: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
+	46, // 25: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
+	44, // 26: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 27: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	43, // 28: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
-	41, // 29: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	43, // 30: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	44, // 28: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
+	42, // 29: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	44, // 30: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 31: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	43, // 32: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	44, // 32: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 33: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	43, // 34: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	44, // 34: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
 	0,  // 35: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
 	2,  // 36: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	46, // 37: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	43, // 38: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	47, // 37: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	44, // 38: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	1,  // 39: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
 	6,  // 40: shotfs.v1.StoreChunkRequest.push:type_name -> shotfs.v1.PushOrder
 	0,  // 41: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	47, // 42: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	38, // 43: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	37, // 44: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
-	48, // 45: shotfs.v1.VolumeStatus.store_progress:type_name -> shotfs.v1.StoreProgress
-	42, // 46: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
+	48, // 42: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	39, // 43: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	38, // 44: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
+	49, // 45: shotfs.v1.VolumeStatus.store_progress:type_name -> shotfs.v1.StoreProgress
+	43, // 46: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
 	5,  // 47: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
 	9,  // 48: shotfs.v1.Volume.SaveStripe:input_type -> shotfs.v1.SaveStripeRequest
 	16, // 49: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
 	17, // 50: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
 	20, // 51: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
 	25, // 52: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	35, // 53: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	36, // 53: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
 	26, // 54: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
 	27, // 55: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
 	27, // 56: shotfs.v1.Volume.CountCachedBytes:input_type -> shotfs.v1.ChunkBatch
 	5,  // 57: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
 	31, // 58: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	49, // 59: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	50, // 60: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	32, // 61: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	50, // 59: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	51, // 60: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	33, // 61: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
 	13, // 62: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
 	7,  // 63: shotfs.v1.Volume.OfferChunk:input_type -> shotfs.v1.OfferChunkRequest
 	23, // 64: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
 	24, // 65: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
-	51, // 66: shotfs.v1.Volume.GetSetDigests:input_type -> shotfs.v1.SetDigestsRequest
+	52, // 66: shotfs.v1.Volume.GetSetDigests:input_type -> shotfs.v1.SetDigestsRequest
 	27, // 67: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
 	27, // 68: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	33, // 69: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	34, // 69: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
 	3,  // 70: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
 	8,  // 71: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
 	10, // 72: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
@@ -3258,23 +3335,23 @@ var file_volume_proto_depIdxs = []int32{
 	18, // 74: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
 	21, // 75: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
 	4,  // 76: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	36, // 77: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	37, // 77: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
 	4,  // 78: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
 	28, // 79: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
 	29, // 80: shotfs.v1.Volume.CountCachedBytes:output_type -> shotfs.v1.CachedBytes
 	8,  // 81: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
-	4,  // 82: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	52, // 83: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	32, // 82: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.DeleteChunksResponse
+	53, // 83: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
 	4,  // 84: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
 	4,  // 85: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
 	4,  // 86: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
 	4,  // 87: shotfs.v1.Volume.OfferChunk:output_type -> shotfs.v1.VolumeAcknowledgement
 	18, // 88: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
 	4,  // 89: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
-	53, // 90: shotfs.v1.Volume.GetSetDigests:output_type -> shotfs.v1.SetDigestsResponse
+	54, // 90: shotfs.v1.Volume.GetSetDigests:output_type -> shotfs.v1.SetDigestsResponse
 	30, // 91: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
 	4,  // 92: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	34, // 93: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.AcquireBandwidthResponse
+	35, // 93: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.AcquireBandwidthResponse
 	3,  // 94: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
 	71, // [71:95] is the sub-list for method output_type
 	47, // [47:71] is the sub-list for method input_type
@@ -3291,14 +3368,15 @@ func file_volume_proto_init() {
 	file_common_proto_init()
 	file_maintenance_proto_init()
 	file_stamp_proto_init()
-	file_volume_proto_msgTypes[33].OneofWrappers = []any{}
+	file_volume_proto_msgTypes[28].OneofWrappers = []any{}
+	file_volume_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

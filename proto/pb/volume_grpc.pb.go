@@ -74,7 +74,7 @@ type VolumeClient interface {
 	CountCachedBytes(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*CachedBytes, error)
 	// CopyChunkOffSite makes the off-site copy that SaveChunk deferred, and returns its location.
 	CopyChunkOffSite(ctx context.Context, in *SaveChunkRequest, opts ...grpc.CallOption) (*SaveChunkResponse, error)
-	DeleteChunks(ctx context.Context, in *DeleteChunksRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
+	DeleteChunks(ctx context.Context, in *DeleteChunksRequest, opts ...grpc.CallOption) (*DeleteChunksResponse, error)
 	// ReadStamp gives an unstamped store its provisional stamp.
 	ReadStamp(ctx context.Context, in *ReadStampRequest, opts ...grpc.CallOption) (*StoreStamp, error)
 	WriteStamp(ctx context.Context, in *WriteStampRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
@@ -234,9 +234,9 @@ func (c *volumeClient) CopyChunkOffSite(ctx context.Context, in *SaveChunkReques
 	return out, nil
 }
 
-func (c *volumeClient) DeleteChunks(ctx context.Context, in *DeleteChunksRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error) {
+func (c *volumeClient) DeleteChunks(ctx context.Context, in *DeleteChunksRequest, opts ...grpc.CallOption) (*DeleteChunksResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(VolumeAcknowledgement)
+	out := new(DeleteChunksResponse)
 	err := c.cc.Invoke(ctx, Volume_DeleteChunks_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -403,7 +403,7 @@ type VolumeServer interface {
 	CountCachedBytes(context.Context, *ChunkBatch) (*CachedBytes, error)
 	// CopyChunkOffSite makes the off-site copy that SaveChunk deferred, and returns its location.
 	CopyChunkOffSite(context.Context, *SaveChunkRequest) (*SaveChunkResponse, error)
-	DeleteChunks(context.Context, *DeleteChunksRequest) (*VolumeAcknowledgement, error)
+	DeleteChunks(context.Context, *DeleteChunksRequest) (*DeleteChunksResponse, error)
 	// ReadStamp gives an unstamped store its provisional stamp.
 	ReadStamp(context.Context, *ReadStampRequest) (*StoreStamp, error)
 	WriteStamp(context.Context, *WriteStampRequest) (*VolumeAcknowledgement, error)
@@ -471,7 +471,7 @@ func (UnimplementedVolumeServer) CountCachedBytes(context.Context, *ChunkBatch) 
 func (UnimplementedVolumeServer) CopyChunkOffSite(context.Context, *SaveChunkRequest) (*SaveChunkResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CopyChunkOffSite not implemented")
 }
-func (UnimplementedVolumeServer) DeleteChunks(context.Context, *DeleteChunksRequest) (*VolumeAcknowledgement, error) {
+func (UnimplementedVolumeServer) DeleteChunks(context.Context, *DeleteChunksRequest) (*DeleteChunksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteChunks not implemented")
 }
 func (UnimplementedVolumeServer) ReadStamp(context.Context, *ReadStampRequest) (*StoreStamp, error) {

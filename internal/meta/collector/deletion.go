@@ -105,8 +105,8 @@ func (c *Collector) readDeletions(afterSequence uint64) ([]namespace.Deletion, e
 	})
 }
 
-// deletePage sends each deletion to every volume, because any may cache the chunk, or have a fragment as a spare
-// or under an earlier configuration. A volume passes only those of its own copies to the goroutine that commits saves.
+// deletePage passes each deletion to Volumes for every volume, because any may cache the chunk, or have a fragment as a
+// spare or under an earlier configuration. Volumes sends only those in the placement groups that the volume reports.
 func (c *Collector) deletePage(ctx context.Context, tail *queueTail, target *consumer) (hasMore bool, err error) {
 	page, err := tail.getPage(target.cursor.Load())
 	if err != nil || len(page) == 0 {

@@ -33,6 +33,12 @@ func (t topology) chooseBucketReader(f *file) core.Location {
 
 // findLostCopies asks the volumes about copies, and returns those that were not confirmed. Their state may be unknown.
 func (r *reconciler) findLostCopies(ctx context.Context, copies []listedCopies, verify bool) ([]listedCopies, error) {
+	lost, _, err := r.findBadCopies(ctx, copies, verify)
+	return lost, err
+}
+
+// findBadCopies is findLostCopies that, with verify, also returns the sites that are repairing a corrupt copy or fragment.
+func (r *reconciler) findBadCopies(ctx context.Context, copies []listedCopies, verify bool) (lost, damaged []listedCopies, err error) {
 	topology, indexesByReader := r.getTopology(), map[core.Location][]int{}
 	for index, listed := range copies {
 		var bucketReader core.Location
@@ -46,21 +52,25 @@ func (r *reconciler) findLostCopies(ctx context.Context, copies []listedCopies, 
 		for _, index := range indexes {
 			chunks = append(chunks, volumeclient.DescribeChunk(copies[index].plan.chunk, copies[index].locations))
 		}
-		var confirmations []core.LocationSet
-		var err error
+		var confirmations, damagedLocations []core.LocationSet
 		if verify && bucketReader != core.LocationBucket {
-			confirmations, err = r.volumes.VerifyThrough(ctx, chunks, bucketReader)
+			confirmations, damagedLocations, err = r.volumes.VerifyCopies(ctx, chunks, bucketReader)
 		} else {
 			confirmations, err = r.volumes.Confirm(ctx, chunks)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		for position, locations := range damagedLocations {
+			if listed := copies[indexes[position]]; locations != 0 {
+				damaged = append(damaged, listedCopies{listed.file, listed.plan, locations})
+			}
 		}
 		for position, confirmed := range confirmations {
 			copies[indexes[position]].locations &^= confirmed
 		}
 	}
-	return slices.DeleteFunc(copies, func(listed listedCopies) bool { return listed.locations == 0 }), nil
+	return slices.DeleteFunc(copies, func(listed listedCopies) bool { return listed.locations == 0 }), damaged, nil
 }
 
 // listAuditedCopies returns the listed copies of files that this site is responsible for in task.

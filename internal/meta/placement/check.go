@@ -75,9 +75,15 @@ func (r *reconciler) checkFiles(ctx context.Context, files []*file, reporter *pr
 			}
 		}
 	}
-	lostCopies, err := r.findLostCopies(ctx, copies, true)
+	lostCopies, damagedCopies, err := r.findBadCopies(ctx, copies, true)
 	if err != nil {
 		return err
+	}
+	for _, damaged := range damagedCopies { // Their volumes repair them, so they need no audit.
+		if problemByFile[damaged.file] == nil && r.isStillListed(topology, damaged) {
+			problemByFile[damaged.file] = core.Errorf(core.KindUnprotected, "the chunk at offset %d has a corrupt copy or fragment at %s; repair is scheduled",
+				damaged.plan.chunk.GetOffset(), strings.Join(r.options.Endpoint.Config().ListLocationNames(damaged.locations), ", "))
+		}
 	}
 	var directories []uint64
 	getBucketError := sync.OnceValue(func() string { return formatBucketError(r.volumes.GetStatus(ctx)...) })

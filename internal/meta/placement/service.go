@@ -57,6 +57,7 @@ type volumeClient interface {
 	Confirm(context.Context, []*pb.Chunk) ([]core.LocationSet, error)
 	Verify(context.Context, []*pb.Chunk) ([]core.LocationSet, error)
 	VerifyThrough(ctx context.Context, chunks []*pb.Chunk, bucketReader core.Location) ([]core.LocationSet, error)
+	VerifyCopies(ctx context.Context, chunks []*pb.Chunk, bucketReader core.Location) (intact, damaged []core.LocationSet, err error)
 	EvictFromCache(context.Context, []core.ChunkID) error
 	GetStatus(context.Context) []volumeclient.NodeStatus
 	SetNodeStates(map[string]pb.NodeState)

@@ -35,6 +35,8 @@ type Client struct {
 	clusterVersion atomic.Uint32
 	savingBytes    atomic.Int64 // Of the calls of Save in progress.
 
+	heldGroups sync.Map // From a volume's name to the *core.GroupSet of its latest answer to a deletion.
+
 	lagReportTime     core.Progress
 	lagReportRequests singleflight.Group
 }

@@ -37,7 +37,20 @@ func (c *Client) Verify(ctx context.Context, chunks []*pb.Chunk) ([]core.Locatio
 // VerifyThrough is Verify in which the site bucketReader, unless it is zero, downloads the bucket's objects.
 // For one chunk that lists only the bucket, it fails if the object's state is unknown.
 func (c *Client) VerifyThrough(ctx context.Context, chunks []*pb.Chunk, bucketReader core.Location) ([]core.LocationSet, error) {
-	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{Verify: true, BucketReaderSite: uint32(bucketReader)}, nil)
+	intact, _, err := c.VerifyCopies(ctx, chunks, bucketReader)
+	return intact, err
+}
+
+// VerifyCopies is VerifyThrough that also returns the sites with a corrupt copy or fragment, which they are repairing. Such a site may still be intact.
+func (c *Client) VerifyCopies(ctx context.Context, chunks []*pb.Chunk, bucketReader core.Location) (intact, damaged []core.LocationSet, err error) {
+	damaged = make([]core.LocationSet, len(chunks))
+	template := &pb.ConfirmChunksRequest{Verify: true, BucketReaderSite: uint32(bucketReader)}
+	intact, err = c.confirmChunks(ctx, chunks, template, func(startIndex int, response *pb.ConfirmChunksResponse) {
+		for index, locations := range response.GetDamagedLocations() {
+			damaged[startIndex+index] = core.LocationSet(locations)
+		}
+	})
+	return intact, damaged, err
 }
 
 // MinBucketChecksumSize is the size from which a chunk has more bytes than the requests that make the bucket checksum it.
@@ -56,7 +69,11 @@ type SaveConfirmation struct {
 // ConfirmForSave is Confirm with a bounded wait for remote holders.
 func (c *Client) ConfirmForSave(ctx context.Context, chunks []*pb.Chunk, options SaveConfirmation) ([]core.LocationSet, error) {
 	template := &pb.ConfirmChunksRequest{Verify: options.Verify, ChecksumInBucket: options.Verify, RequiredLocationCount: uint32(options.RequiredLocationCount)}
-	return c.confirmChunks(ctx, chunks, template, options.OnStall)
+	return c.confirmChunks(ctx, chunks, template, func(_ int, response *pb.ConfirmChunksResponse) {
+		if stalled := core.LocationSet(response.GetStalledLocations()); stalled != 0 && options.OnStall != nil {
+			options.OnStall(stalled)
+		}
+	})
 }
 
 // DescribeUnlistedCopies is DescribeChunk for copies that Replicate has made and the namespace does not list.
@@ -80,7 +97,8 @@ func (c *Client) GetReachableLocations(ctx context.Context) core.LocationSet {
 // maxConcurrentBatches bounds the calls in flight for one very large file.
 const maxConcurrentBatches = 8
 
-func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, template *pb.ConfirmChunksRequest, onStall func(core.LocationSet)) ([]core.LocationSet, error) {
+// confirmChunks passes each response to onResponse, unless that is nil, with the index of its first chunk.
+func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, template *pb.ConfirmChunksRequest, onResponse func(int, *pb.ConfirmChunksResponse)) ([]core.LocationSet, error) {
 	confirmed := make([]core.LocationSet, len(chunks))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentBatches)
@@ -94,8 +112,8 @@ func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, template
 			for index, locations := range response.GetLocations() {
 				confirmed[start+index] = core.LocationSet(locations)
 			}
-			if stalled := core.LocationSet(response.GetStalledLocations()); stalled != 0 && onStall != nil {
-				onStall(stalled)
+			if onResponse != nil {
+				onResponse(start, response)
 			}
 			return err
 		})
@@ -110,7 +128,8 @@ func ConfirmChunks(ctx context.Context, volume pb.VolumeClient, request *pb.Conf
 		return nil, err
 	}
 	chunkCount := len(request.GetChunks())
-	if len(response.GetLocations()) != chunkCount || request.GetScope() == pb.VolumeScope_VOLUME_SCOPE_NODE && len(response.GetStamps()) != chunkCount {
+	if len(response.GetLocations()) != chunkCount || len(response.GetDamagedLocations()) > chunkCount ||
+		request.GetScope() == pb.VolumeScope_VOLUME_SCOPE_NODE && len(response.GetStamps()) != chunkCount {
 		return nil, core.Errorf(core.KindInternal, "the volume did not answer for each of %d chunks", chunkCount)
 	}
 	return response, nil
@@ -138,7 +157,7 @@ func (c *Client) DeleteFromVolume(ctx context.Context, node string, deletions []
 	if err != nil {
 		return err
 	}
-	return deleteFromPeer(ctx, peer, pb.DeletionTarget_DELETION_TARGET_VOLUME, deletions)
+	return c.deleteFromPeer(ctx, peer, pb.DeletionTarget_DELETION_TARGET_VOLUME, deletions)
 }
 
 func (c *Client) findVolume(node string) (*peers.Peer, error) {
@@ -152,7 +171,7 @@ func (c *Client) findVolume(node string) (*peers.Peer, error) {
 func (c *Client) DeleteFromBucket(ctx context.Context, deletions []*pb.ChunkDeletion) error {
 	for batch := range slices.Chunk(deletions, core.MaxListCount) {
 		request := &pb.DeleteChunksRequest{Target: pb.DeletionTarget_DELETION_TARGET_BUCKET, Deletions: batch}
-		_, err := callPrimary(ctx, c, batch[0].GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.VolumeAcknowledgement, error) {
+		_, err := callPrimary(ctx, c, batch[0].GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.DeleteChunksResponse, error) {
 			return volume.DeleteChunks(ctx, request)
 		})
 		if err != nil {
@@ -170,21 +189,9 @@ func (c *Client) EvictFromCache(ctx context.Context, ids []core.ChunkID) error {
 	}
 	var calls errgroup.Group
 	for _, peer := range c.directory.List(c.site) {
-		calls.Go(func() error { return deleteFromPeer(ctx, peer, pb.DeletionTarget_DELETION_TARGET_CACHE, deletions) })
+		calls.Go(func() error { return c.deleteFromPeer(ctx, peer, pb.DeletionTarget_DELETION_TARGET_CACHE, deletions) })
 	}
 	return calls.Wait()
-}
-
-func deleteFromPeer(ctx context.Context, peer *peers.Peer, target pb.DeletionTarget, deletions []*pb.ChunkDeletion) error {
-	for batch := range slices.Chunk(deletions, core.MaxListCount) {
-		_, err := callVolume(ctx, peer, func(ctx context.Context, peer *peers.Peer) (*pb.VolumeAcknowledgement, error) {
-			return peer.Control.DeleteChunks(ctx, &pb.DeleteChunksRequest{Target: target, Deletions: batch})
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func describeChunks(chunks []*pb.Chunk) []*pb.Chunk {

@@ -64,6 +64,16 @@ func (c *Cache) ListChunks() []core.ChunkID {
 	return slices.AppendSeq(c.index.listIDs(), maps.Keys(c.loadsByID))
 }
 
+// AddHeldGroups adds the placement groups of the chunks of ListChunks to set.
+func (c *Cache) AddHeldGroups(set *core.GroupSet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.index.groupCounts.AddGroupsTo(set)
+	for id := range c.loadsByID {
+		set.Add(id.GetGroup())
+	}
+}
+
 // BeginLoad announces a transfer whose blocks the caller will Write before it calls end.
 // A residency purge that runs meanwhile then finds the chunk, and its Remove voids the Write.
 func (c *Cache) BeginLoad(id core.ChunkID) (end func()) {

@@ -32,15 +32,16 @@ type indexedEntry struct {
 // its eviction, and was last used before every chunk of the main segment, is part of a loop that the cache cannot
 // hold. It is on probation, where such chunks evict each other, so the rest of the loop stays cached.
 type index struct {
-	lists      [segmentCount]*simplelru.LRU[core.ChunkID, *indexedEntry]
-	byteCounts [segmentCount]int64
+	lists       [segmentCount]*simplelru.LRU[core.ChunkID, *indexedEntry]
+	byteCounts  [segmentCount]int64
+	groupCounts core.GroupCounts
 	// lastUseByEvictedID has at most as many chunks as the lists, so it detects loops of up to twice the cache.
 	lastUseByEvictedID *simplelru.LRU[core.ChunkID, uint64]
 	useCount           uint64
 }
 
 func newIndex() *index {
-	x := &index{}
+	x := &index{groupCounts: core.GroupCounts{}}
 	for list := range x.lists {
 		x.lists[list], _ = simplelru.NewLRU[core.ChunkID, *indexedEntry](math.MaxInt, nil) // It fails only for a size below 1.
 	}
@@ -79,6 +80,7 @@ func (x *index) removeEntry(id core.ChunkID) (removed *indexedEntry, from segmen
 	for from, list := range x.lists {
 		if removed, ok := list.Peek(id); ok {
 			list.Remove(id)
+			x.groupCounts.AddCount(id.GetGroup(), -1)
 			x.byteCounts[from] -= removed.getFileSize()
 			return removed, segment(from)
 		}
@@ -103,6 +105,7 @@ func (x *index) setEntry(id core.ChunkID, e entry) (existed bool) {
 	x.lastUseByEvictedID.Remove(id)
 	x.useCount++
 	x.lists[target].Add(id, &indexedEntry{entry: e, lastUse: x.useCount})
+	x.groupCounts.AddCount(id.GetGroup(), 1)
 	x.byteCounts[target] += e.getFileSize()
 	return previous != nil
 }

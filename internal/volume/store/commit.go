@@ -221,12 +221,12 @@ func (g *group) setEntry(entry indexEntry) error {
 	return errors.Join(g.trackChange(entry.Info, 1), g.batch.Set(encodeCopyKey(entry.Info.GetKey()), encodeFixed(nil, storedEntry{entry.Info.omitFragment(), entry.Extent}), nil))
 }
 
-// openSegment opens the active segment, after replacing it if it is full.
+// openSegment opens the active segment, after replacing it if it is full or its file is lost. A new file of the same name would hide the loss.
 func (g *group) openSegment(r *request) error {
 	if g.segment != nil {
 		return nil
 	}
-	if g.state.ActiveSize >= g.store.segmentSize {
+	if g.state.ActiveSize >= g.store.segmentSize || g.state.ActiveSize > 0 && g.store.isSegmentMissing(g.state.ActiveSegment) {
 		// Erasing the empty extent removes the segment if all its records are deleted.
 		if err := g.freeExtent(r, extent{Segment: g.state.ActiveSegment}); err != nil {
 			return err
@@ -305,9 +305,11 @@ func (g *group) finishCommit(stagingErr error) error {
 	if err := g.batch.Set([]byte{prefixState}, g.state.encode(), nil); err != nil {
 		return err
 	}
+	g.store.held.applyChanges(g.digestChanges, true)
 	if err := g.batch.Commit(&pebble.WriteOptions{Sync: g.needsIndexSync}); err != nil {
 		return err
 	}
+	g.store.held.applyChanges(g.digestChanges, false)
 	g.store.state.Store(new(g.state))
 	g.store.tracking.Store(new(g.tracking))
 	return nil

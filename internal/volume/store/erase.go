@@ -83,6 +83,9 @@ func (s *Store) eraseInSegment(segment uint64, extents []extent) error {
 }
 
 func (s *Store) punchHoles(segment uint64, extents []extent) error {
+	if s.isSegmentMissing(segment) { // Opening it would create it.
+		return nil
+	}
 	file, err := s.fileSystem.OpenReadWrite(s.getSegmentPath(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

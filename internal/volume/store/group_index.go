@@ -1,5 +1,6 @@
 // From cluster version 5 a store also indexes its copies by placement group, and keeps a digest of each CopySet. Both change in
-// the batch that changes the copy's own entry. They only select the copies that maintenance visits: no read or deletion uses them.
+// the batch that changes the copy's own entry. They select the copies that maintenance visits, and the deletions that the volume receives.
+// No read uses them, and they cause no deletion.
 
 package store
 
@@ -171,8 +172,15 @@ type SetDigest struct {
 }
 
 // ListDigests returns all sets that are not empty. Like the other readers of sets, it fails with KindUnsupported until HasGroupIndex.
-func (s *Store) ListDigests() (digests []SetDigest, err error) {
-	err = s.readGroupIndex(func(_ pebble.Reader, iterator *pebble.Iterator) (err error) {
+func (s *Store) ListDigests() ([]SetDigest, error) {
+	if !s.HasGroupIndex() {
+		return nil, errNoGroupIndex
+	}
+	return s.listStoredDigests()
+}
+
+func (s *Store) listStoredDigests() (digests []SetDigest, err error) {
+	err = s.readSnapshot(func(_ pebble.Reader, iterator *pebble.Iterator) (err error) {
 		iterator.SetBounds([]byte{prefixDigest}, []byte{prefixDigest + 1})
 		for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 			var entry SetDigest

@@ -79,12 +79,13 @@ type Store struct {
 	tracking      atomic.Pointer[trackingState]
 	sweepProgress atomic.Pointer[SweepProgress]
 	savedBytes    atomic.Int64
+	held          heldGroups
 	runs          runHistory // Constant after Open.
 }
 
 var errClosed = core.Errorf(core.KindUnavailable, "the chunk store is closed")
 
-// Open opens or creates the store in directory. Its cost does not depend on the number of chunks.
+// Open opens or creates the store in directory. Its cost is bounded by the number of placement groups.
 func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, err

@@ -205,7 +205,7 @@ func (s *Store) loadTracking() error {
 	s.sweepProgress.Store(&SweepProgress{})
 	_, trackingErr := getValue(s.index, []byte{prefixTracking}, s.tracking.Load())
 	_, sweepErr := getValue(s.index, []byte{prefixSweep}, s.sweepProgress.Load())
-	return errors.Join(trackingErr, sweepErr)
+	return errors.Join(trackingErr, sweepErr, s.loadHeldGroups())
 }
 
 // readSnapshot calls read with a snapshot of the index, and an iterator of it.
