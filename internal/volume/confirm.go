@@ -295,9 +295,28 @@ func (s *server) verifyObject(ctx context.Context, chunk *pb.Chunk, class pb.Tra
 	return err
 }
 
-// confirmInSite asks, in each round, as many further volumes as an unconfirmed chunk needs fragments,
-// its expected holders first. The first round normally confirms all chunks.
+// confirmInSite searches the site once or, for a verification, until a search of the unconfirmed chunks confirms none. A copy can move
+// from a volume that has yet to answer to one that has. It arrives before it is deleted, so the next search finds it.
 func (s *server) confirmInSite(ctx context.Context, c *confirmation, indexes []int) {
+	for isFirst := true; len(indexes) > 0; isFirst = false {
+		s.askSiteVolumes(ctx, c, indexes)
+		unconfirmed := c.selectUnconfirmed(indexes, s.location)
+		if !c.verify || !isFirst && len(unconfirmed) == len(indexes) {
+			return
+		}
+		indexes = unconfirmed
+	}
+}
+
+func (c *confirmation) selectUnconfirmed(indexes []int, location core.Location) []int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return core.LocationSet(c.locations[index]).Contains(location) })
+}
+
+// askSiteVolumes asks, in each round, as many further volumes as an unconfirmed chunk needs fragments,
+// its expected holders first. The first round normally confirms all chunks.
+func (s *server) askSiteVolumes(ctx context.Context, c *confirmation, indexes []int) {
 	c.remainingVolumes, c.roundSizes = map[int][]*peers.Peer{}, map[int]int{}
 	siteLayout, placer := s.getSaveLayout(core.MaxChunkSize), s.network.NewPlacer(s.isUnavailable)
 	for _, index := range indexes {

@@ -79,6 +79,28 @@ func TestVerifyRepairsTheSecondLocalCopy(t *testing.T) {
 	c.waitForIntactCopy(secondName, chunk)
 }
 
+func TestVerifyFindsACopyThatMovesToAVolumeThatHasAnswered(t *testing.T) {
+	c := startIndexedCluster(t, 2, 2)
+	moving, holders := c.putChunk(stripe.Layout{}, 0, 1)
+	resident, _ := c.putChunk(stripe.Layout{}, 0, 1)
+	moving.Locations, resident.Locations = uint64(core.NewLocationSet(lon)), uint64(core.NewLocationSet(lon))
+	c.deleteCopies(moving, holders[0])
+	// The first holder asks the namespace about its copies after it has listed them, and before the second holder is asked.
+	c.servers[holders[0]].isInventoryChecked.Store(false)
+	var hasMoved atomic.Bool
+	c.meta.setChunkStatusFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkStatus, error) {
+		if hasMoved.CompareAndSwap(false, true) {
+			c.putFragment(holders[0], moving, stripe.Fragment{}, store.Stamp{})
+			c.deleteCopies(moving, holders[1])
+		}
+		return pb.ChunkStatus_CHUNK_STATUS_NEEDED, nil
+	})
+	intact, err := c.clients[lon].Verify(t.Context(), []*pb.Chunk{moving.Chunk, resident.Chunk})
+	require.NoError(t, err)
+	require.True(t, hasMoved.Load())
+	require.Equal(t, []core.LocationSet{core.NewLocationSet(lon), core.NewLocationSet(lon)}, intact)
+}
+
 func TestMissingSegmentIsRepairedWithoutARead(t *testing.T) {
 	t.Parallel()
 	const name = "lon-volume-1"
