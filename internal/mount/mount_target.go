@@ -21,7 +21,6 @@ type mountTarget struct {
 	path string // Absolute.
 	// mountedDevicePath is set if a new mount already covers a stale one. It names the descriptor of /dev/fuse.
 	mountedDevicePath string
-	mountedDevice     int
 }
 
 // isStaleMount uses statfs which, unlike stat, is never answered from the kernel's cache.
@@ -87,7 +86,16 @@ func coverStaleMount(path string, options *fuse.MountOptions) (mountTarget, erro
 	if err := unix.Mount(options.FsName, path, mountpoint.FileSystemType, unix.MS_NOSUID|unix.MS_NODEV, parameters); err != nil {
 		return mountTarget{}, errors.Join(fmt.Errorf("mount %s: %w", path, err), unix.Close(device))
 	}
-	return mountTarget{path: path, mountedDevicePath: fmt.Sprintf("/dev/fd/%d", device), mountedDevice: device}, nil
+	return mountTarget{path: path, mountedDevicePath: fmt.Sprintf("/dev/fd/%d", device)}, nil
+}
+
+// newServer mounts fs, unless the target is already mounted.
+func (t mountTarget) newServer(fs fuse.RawFileSystem, options fuse.MountOptions) (*fuse.Server, error) {
+	if t.mountedDevicePath == "" {
+		return fuse.NewServer(fs, t.path, &options)
+	}
+	options.DirectMount = false // It would take the descriptor's path for a mount point.
+	return fuse.NewServer(fs, t.mountedDevicePath, &options)
 }
 
 // detachUncoveredMount removes the stale mount once umount(8) has removed the one that covered it.
