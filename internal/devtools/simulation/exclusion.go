@@ -73,7 +73,7 @@ func (s *simulation) injectLongCut() (heal func()) {
 	return s.cutLinksWhere(cut.isCut)
 }
 
-// startOverwrites adds a client that keeps replacing one file of a fixture, and one that keeps opening such files.
+// startOverwrites adds a client that keeps replacing one file of a fixture, and one that keeps opening such files. It also moves copies.
 func (s *site) startOverwrites() {
 	const name = "frame"
 	writer, reader := &client{site: s}, &client{site: s}
@@ -93,6 +93,14 @@ func (s *site) startOverwrites() {
 		}
 		if s.isServing() && reader.lease != nil && s.drawChance(0.2) {
 			reader.pinned = s.openFile(newLink(drawElement(s.simulation, s.fixtures), name))
+		}
+		if s.isServing() && !s.workloadStopped { // Its versions last long enough to lose and gain copies.
+			link := newLink(drawElement(s.simulation, s.fixtures), "texture")
+			if writer.lease != nil && s.drawChance(0.05) {
+				writer.submitRequest(writer.newCommit(link, pb.CommitMode_COMMIT_MODE_REPLACE, s.findInode(link).GetVersion(), writer.uploadChunk()), ignoreOutcome)
+			} else if s.openFile(link) != nil {
+				s.changeLocations(s.findInode(link))
+			}
 		}
 		return !s.workloadStopped && !s.destroyed
 	})
@@ -119,14 +127,15 @@ func (s *site) isExcluded() bool {
 func (s *site) startChunkInquiries() {
 	s.scheduleRepeatedly(time.Second, func() bool {
 		if s.leader != nil && s.isServing() && s.isExcluded() {
-			s.locateChunks()
+			s.locateChunks(s.askAcrossCuts)
+			s.locateChunks(s.askThroughEngine)
 		}
 		return !s.destroyed
 	})
 }
 
 // locateChunks asks for the chunks of every hidden version.
-func (s *site) locateChunks() {
+func (s *site) locateChunks(ask func([]*pb.Chunk, func([]*pb.Chunk, error))) {
 	var missing []*pb.Chunk
 	for _, inode := range s.listInodes() {
 		versions, err := s.getView().ListVersions(core.InodeID(inode.GetId()), false)
@@ -135,15 +144,26 @@ func (s *site) locateChunks() {
 			missing = append(missing, s.listUnlocatedChunks(inode.GetId(), version)...)
 		}
 	}
-	if asker := s.leader; len(missing) > 0 {
-		asker.stepEngine(func() {
-			asker.engine.LocateChunks(missing, func(located []*pb.Chunk, _ error) {
-				for _, chunk := range located {
-					s.counts["located chunk"]++
-					s.locatedChunks[string(chunk.GetId())] = chunk
-				}
-			})
+	if len(missing) > 0 {
+		ask(missing, func(located []*pb.Chunk, _ error) {
+			for _, chunk := range located {
+				s.counts["located chunk"]++
+				s.locatedChunks[string(chunk.GetId())] = chunk
+			}
 		})
+	}
+}
+
+func (s *site) askThroughEngine(chunks []*pb.Chunk, done func([]*pb.Chunk, error)) {
+	asker := s.leader
+	asker.stepEngine(func() { asker.engine.LocateChunks(chunks, done) })
+}
+
+// askAcrossCuts reads the state of any peer, because an answer must be safe at every instant.
+func (s *site) askAcrossCuts(chunks []*pb.Chunk, done func([]*pb.Chunk, error)) {
+	if peers := slices.DeleteFunc(s.listTrustedSites(), func(peer *site) bool { return peer == s }); len(peers) > 0 {
+		peer := drawElement(s.simulation, peers)
+		done(peer.getView().LocateChunks(peer.id, s.id, chunks))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -144,7 +145,7 @@ func TestReturningSiteHidesOnlyChunksWrittenDuringItsExclusion(t *testing.T) {
 
 // readFile returns what a client that waits for the inquiry of its meta node opens, or nil.
 func (a actor) readFile(directory core.InodeID, name string) *pb.Inode {
-	a.locateChunks()
+	a.locateChunks(a.askThroughEngine)
 	a.runFor(time.Second)
 	return a.openFile(newLink(directory, name))
 }
@@ -190,6 +191,8 @@ func TestReturningSiteReadsAChunkWhoseListedCopiesWereDropped(t *testing.T) {
 	s.runFor(outageDuration)
 	require.Equal(t, core.GetLocations(chunk).Without(s.lon.id.Location()).With(s.mum.id.Location()),
 		core.GetLocations(s.van.readFile(s.lon.directory, "frame").GetVersion().GetChunks()[0]))
+	answer := s.van.locatedChunks[string(chunk.GetId())]
+	require.False(t, namespace.IsLocated(&pb.Chunk{Generation: answer.GetGeneration() + 1}, answer), "the answer outlasts a later drop")
 }
 
 func TestLocatedChunkOutlastsTheExclusionOfASiteThatWasLost(t *testing.T) {
@@ -233,6 +236,26 @@ func TestRevocationProtectsAChunkThatAnotherPartitionHasReleased(t *testing.T) {
 	healHalves()
 	s.runFor(2 * exclusionDuration)
 	require.Equal(t, 2, s.countCopies(located))
+}
+
+func TestPeerLocatesNoChunkThatMayStillBeDeleted(t *testing.T) {
+	s := newScenario(t)
+	healVan := s.isolateSite(s.van.site)
+	healMum := s.isolateSite(s.mum.site)
+	s.runFor(exclusionDuration)
+	chunks := []*pb.Chunk{s.lon.saveFileWithout("frame", s.van, s.mum)}
+	s.runFor(time.Second)
+	countLocated := func(peer actor) int {
+		located, err := peer.getView().LocateChunks(peer.id, s.van.id, chunks)
+		require.NoError(t, err)
+		return len(located)
+	}
+	require.Zero(t, countLocated(s.syd), "the exclusion is not revoked")
+	s.isolateSite(s.lon.site)
+	healVan()
+	healMum()
+	s.runFor(outageDuration)
+	require.Equal(t, []int{1, 0}, []int{countLocated(s.syd), countLocated(s.mum)}, "mum is excluded from the chunk too")
 }
 
 func TestIntermediateVersionWaitsForAnExcludedSite(t *testing.T) {
