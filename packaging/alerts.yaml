@@ -16,7 +16,7 @@ groups:
         expr: shotfs_cluster_site_ready == 0
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.site }} cannot save. `shotfs status` says why."}
+        annotations: {summary: "{{ $labels.site }} cannot save, or reaches no other site. `shotfs status` says why."}
       - alert: ShotfsLinkDown
         expr: shotfs_cluster_link_ready == 0
         for: 1m

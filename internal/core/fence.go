@@ -4,6 +4,6 @@ package core
 const (
 	// FencePrefix begins the keys that tell the site of its retirement.
 	FencePrefix = "retired/"
-	// TailPrefix begins the keys, of cluster version 4, of the records that its only peer may lack.
+	// TailPrefix begins the keys, from cluster version 4, of the records that its only peer may lack.
 	TailPrefix = "tail/"
 )

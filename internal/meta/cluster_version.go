@@ -71,9 +71,6 @@ func (s *server) raiseClusterVersion(ctx context.Context) error {
 	if err := s.stamps.CheckConfirmed(); err != nil {
 		return err
 	}
-	if err := s.replicator.ImportTails(ctx); err != nil {
-		return err
-	}
 	operation := &pb.Mutation_RaiseClusterVersion{RaiseClusterVersion: &pb.RaiseClusterVersion{Version: core.MaxClusterVersion}}
 	_, err = s.replicator.Submit(ctx, &pb.Mutation{Origin: uint32(s.node.Site), Operation: operation})
 	return err

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -49,7 +50,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	if err != nil {
 		return err
 	}
-	err = s.runServer(ctx)
+	err = s.runUntilStopped(ctx)
 	if !consensus.IsDiverged(err) {
 		return err
 	}
@@ -67,7 +68,24 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	if err != nil {
 		return err
 	}
-	return s.runServer(ctx)
+	return s.runUntilStopped(ctx)
+}
+
+// runUntilStopped is runServer that outlasts ctx by Replicator.SuspendTail, which needs this node's vote.
+func (s *server) runUntilStopped(ctx context.Context) error {
+	serverContext, stopServer := context.WithCancel(context.WithoutCancel(ctx))
+	var suspension sync.WaitGroup
+	defer suspension.Wait()
+	defer stopServer()
+	suspension.Go(func() {
+		select {
+		case <-ctx.Done():
+			s.replicator.SuspendTail(serverContext)
+			stopServer()
+		case <-serverContext.Done():
+		}
+	})
+	return s.runServer(serverContext)
 }
 
 func getClusterIDPath(node config.Node) string {

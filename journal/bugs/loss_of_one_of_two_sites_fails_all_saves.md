@@ -1,4 +1,4 @@
-# Open: with two sites and a bucket, the loss of one site fails every save
+# With two sites and a bucket, the loss of one site failed every save
 
 - **Found by** an independent tester, a model.
 - **Symptom.** With one of two sites down, each close, fsync and rename at the other gives EIO, even in its own directories (G16).
@@ -13,7 +13,6 @@
 
   Neither can be avoided. Without the bucket, no site can tell a restart from a rollback after a cut, and a cut-off site cannot learn of a rename.
   The old bug loses nothing, and `site offline` or `site retire` ends it, so the tail is removed. Its [fence](fenced_site_passes_sync.md) remains.
-- **Tests.** The script and `saves_without_peer_survive_their_site.py`, both expected to fail.
 - **Review of the changed tests.** A model that did not write b9fb4d6, by reading: the deleted tests needed the tail. The simulation's check of durability
   is stricter, and `TestLiveFiles` is again that from before 2aef8ca. With `TestTailSeeds` gone, only fixed scenarios and scripts cover the fence in the bucket.
 - **Tried again, and not kept.** The tail's writer returned unchanged. A site whose voters had restarted announced in its heartbeats that its tail was unread,
@@ -29,3 +28,5 @@
 
   The third and fourth cases look the same to both sites, so a hold without a timeout only trades the loss for failed saves after a restart.
   A marker of a clean shutdown would not cover a crash. What could keep both promises is a merge of the forked tail's saves into the new branch, which was not built.
+- **Fix.** The tail is back, with a hold that has no timeout, and a permit that makes the hold unnecessary after an orderly stop. [tail.md](../tail.md) has the design and what remains.
+- **Tests.** The script, `saves_without_peer_survive_their_site.py`, `TestTailSeeds` and `TestTailRollbackSeeds`.

@@ -7,4 +7,4 @@
 - **Cause.** `putFence` in `internal/meta/replication/protocol/bucket_fence.go` tries once and only logs a failure. `retireSite` in `retire.go` returns before it for a site that is already retired.
 - **Fix.** Each leader writes the fence of every retired site, until that succeeds.
 - **Cost.** One bucket request per retired site and election.
-- **Test.** `test/cases/scripts/retirement_misses_bucket_fence.py`.
+- **Test.** `test/cases/scripts/retirement_misses_bucket_fence.py`. It has three sites, because with two a retirement [needs the bucket](../tail.md).

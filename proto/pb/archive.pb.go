@@ -469,7 +469,7 @@ func (x *ArchiveCheckpoint) GetTime() int64 {
 	return 0
 }
 
-// TailSegment has records that the release of cluster version 4 stored during the outage of its only peer.
+// TailSegment has records that a site stored during the outage of its only peer.
 // See protocol/tail.go in internal/meta/replication.
 type TailSegment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`

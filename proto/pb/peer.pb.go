@@ -219,6 +219,78 @@ func (*BeginRecoveryResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
+type SuspendTailRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspendTailRequest) Reset() {
+	*x = SuspendTailRequest{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendTailRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendTailRequest) ProtoMessage() {}
+
+func (x *SuspendTailRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendTailRequest.ProtoReflect.Descriptor instead.
+func (*SuspendTailRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+type SuspendTailResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspendTailResponse) Reset() {
+	*x = SuspendTailResponse{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendTailResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendTailResponse) ProtoMessage() {}
+
+func (x *SuspendTailResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendTailResponse.ProtoReflect.Descriptor instead.
+func (*SuspendTailResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
 type ReadStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ExportId      uint64                 `protobuf:"fixed64,1,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
@@ -229,7 +301,7 @@ type ReadStateRequest struct {
 
 func (x *ReadStateRequest) Reset() {
 	*x = ReadStateRequest{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +313,7 @@ func (x *ReadStateRequest) String() string {
 func (*ReadStateRequest) ProtoMessage() {}
 
 func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +326,7 @@ func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStateRequest.ProtoReflect.Descriptor instead.
 func (*ReadStateRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadStateRequest) GetExportId() uint64 {
@@ -282,7 +354,7 @@ type StatePiece struct {
 
 func (x *StatePiece) Reset() {
 	*x = StatePiece{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +366,7 @@ func (x *StatePiece) String() string {
 func (*StatePiece) ProtoMessage() {}
 
 func (x *StatePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +379,7 @@ func (x *StatePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatePiece.ProtoReflect.Descriptor instead.
 func (*StatePiece) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatePiece) GetData() []byte {
@@ -347,7 +419,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +431,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +444,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Envelope) GetSource() uint32 {
@@ -523,7 +595,7 @@ type StreamHead struct {
 
 func (x *StreamHead) Reset() {
 	*x = StreamHead{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +607,7 @@ func (x *StreamHead) String() string {
 func (*StreamHead) ProtoMessage() {}
 
 func (x *StreamHead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +620,7 @@ func (x *StreamHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHead.ProtoReflect.Descriptor instead.
 func (*StreamHead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamHead) GetSite() uint32 {
@@ -583,7 +655,7 @@ type DeferredCopyDigest struct {
 
 func (x *DeferredCopyDigest) Reset() {
 	*x = DeferredCopyDigest{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +667,7 @@ func (x *DeferredCopyDigest) String() string {
 func (*DeferredCopyDigest) ProtoMessage() {}
 
 func (x *DeferredCopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +680,7 @@ func (x *DeferredCopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredCopyDigest.ProtoReflect.Descriptor instead.
 func (*DeferredCopyDigest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeferredCopyDigest) GetLastRecord() *StreamHead {
@@ -635,7 +707,7 @@ type StreamSegment struct {
 
 func (x *StreamSegment) Reset() {
 	*x = StreamSegment{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +719,7 @@ func (x *StreamSegment) String() string {
 func (*StreamSegment) ProtoMessage() {}
 
 func (x *StreamSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +732,7 @@ func (x *StreamSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSegment.ProtoReflect.Descriptor instead.
 func (*StreamSegment) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamSegment) GetRecords() []*Record {
@@ -688,13 +760,16 @@ type SiteHeartbeat struct {
 	DeferredCopyDigest *DeferredCopyDigest    `protobuf:"bytes,25,opt,name=deferred_copy_digest,json=deferredCopyDigest,proto3" json:"deferred_copy_digest,omitempty"`                                               // Of its own stream, outside offline mode.
 	Sequence           uint64                 `protobuf:"varint,35,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                                                              // Counts the heartbeats of the incarnation, from 1. Earlier builds neither send nor read it.
 	ElectionDuration   *int64                 `protobuf:"varint,36,opt,name=election_duration,json=electionDuration,proto3,oneof" json:"election_duration,omitempty"`                                                // If known, a bound on the time for which the site had no leader before this one. Likewise.
+	TailUnread         bool                   `protobuf:"varint,120,opt,name=tail_unread,json=tailUnread,proto3" json:"tail_unread,omitempty"`                                                                       // All voters have restarted, and the site has not compared its state with its tail in the bucket. Likewise.
+	HeldSites          uint64                 `protobuf:"varint,121,opt,name=held_sites,json=heldSites,proto3" json:"held_sites,omitempty"`                                                                          // It imports no record of these until their tail has been read. Likewise.
+	TailReadSites      uint64                 `protobuf:"varint,122,opt,name=tail_read_sites,json=tailReadSites,proto3" json:"tail_read_sites,omitempty"`                                                            // It has applied the tails of these since it first heard their leaders of inbound_links. Likewise.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SiteHeartbeat) Reset() {
 	*x = SiteHeartbeat{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +781,7 @@ func (x *SiteHeartbeat) String() string {
 func (*SiteHeartbeat) ProtoMessage() {}
 
 func (x *SiteHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +794,7 @@ func (x *SiteHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteHeartbeat.ProtoReflect.Descriptor instead.
 func (*SiteHeartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiteHeartbeat) GetLeader() string {
@@ -827,6 +902,27 @@ func (x *SiteHeartbeat) GetElectionDuration() int64 {
 	return 0
 }
 
+func (x *SiteHeartbeat) GetTailUnread() bool {
+	if x != nil {
+		return x.TailUnread
+	}
+	return false
+}
+
+func (x *SiteHeartbeat) GetHeldSites() uint64 {
+	if x != nil {
+		return x.HeldSites
+	}
+	return 0
+}
+
+func (x *SiteHeartbeat) GetTailReadSites() uint64 {
+	if x != nil {
+		return x.TailReadSites
+	}
+	return 0
+}
+
 // InboundLink describes the heartbeats that arrive from one site, directly or through a relay.
 type InboundLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -841,7 +937,7 @@ type InboundLink struct {
 
 func (x *InboundLink) Reset() {
 	*x = InboundLink{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +949,7 @@ func (x *InboundLink) String() string {
 func (*InboundLink) ProtoMessage() {}
 
 func (x *InboundLink) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +962,7 @@ func (x *InboundLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundLink.ProtoReflect.Descriptor instead.
 func (*InboundLink) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InboundLink) GetSite() uint32 {
@@ -930,7 +1026,7 @@ type PeerRequest struct {
 
 func (x *PeerRequest) Reset() {
 	*x = PeerRequest{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1038,7 @@ func (x *PeerRequest) String() string {
 func (*PeerRequest) ProtoMessage() {}
 
 func (x *PeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1051,7 @@ func (x *PeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRequest.ProtoReflect.Descriptor instead.
 func (*PeerRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerRequest) GetId() uint64 {
@@ -1118,7 +1214,7 @@ type PositionQuery struct {
 
 func (x *PositionQuery) Reset() {
 	*x = PositionQuery{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1226,7 @@ func (x *PositionQuery) String() string {
 func (*PositionQuery) ProtoMessage() {}
 
 func (x *PositionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1239,7 @@ func (x *PositionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionQuery.ProtoReflect.Descriptor instead.
 func (*PositionQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PositionQuery) GetForRecovery() bool {
@@ -1171,7 +1267,7 @@ type PeerResponse struct {
 
 func (x *PeerResponse) Reset() {
 	*x = PeerResponse{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1279,7 @@ func (x *PeerResponse) String() string {
 func (*PeerResponse) ProtoMessage() {}
 
 func (x *PeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1292,7 @@ func (x *PeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerResponse.ProtoReflect.Descriptor instead.
 func (*PeerResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerResponse) GetId() uint64 {
@@ -1281,7 +1377,7 @@ type StabilityReport struct {
 
 func (x *StabilityReport) Reset() {
 	*x = StabilityReport{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1389,7 @@ func (x *StabilityReport) String() string {
 func (*StabilityReport) ProtoMessage() {}
 
 func (x *StabilityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1402,7 @@ func (x *StabilityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StabilityReport.ProtoReflect.Descriptor instead.
 func (*StabilityReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StabilityReport) GetAppliedVector() []uint64 {
@@ -1343,7 +1439,9 @@ const file_peer_proto_rawDesc = "" +
 	"\areached\x18\x01 \x01(\bR\areached\"\x11\n" +
 	"\x0fDeliverResponse\"\x16\n" +
 	"\x14BeginRecoveryRequest\"\x17\n" +
-	"\x15BeginRecoveryResponse\"X\n" +
+	"\x15BeginRecoveryResponse\"\x14\n" +
+	"\x12SuspendTailRequest\"\x15\n" +
+	"\x13SuspendTailResponse\"X\n" +
 	"\x10ReadStateRequest\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12'\n" +
 	"\x04keys\x18\x02 \x01(\v2\x13.shotfs.v1.KeyRangeR\x04keys\"9\n" +
@@ -1375,7 +1473,7 @@ const file_peer_proto_rawDesc = "" +
 	"lastRecord\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"<\n" +
 	"\rStreamSegment\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xb7\x05\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\x9f\x06\n" +
 	"\rSiteHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1394,7 +1492,12 @@ const file_peer_proto_rawDesc = "" +
 	"\tdisk_full\x18\x13 \x01(\bR\bdiskFull\x12O\n" +
 	"\x14deferred_copy_digest\x18\x19 \x01(\v2\x1d.shotfs.v1.DeferredCopyDigestR\x12deferredCopyDigest\x12\x1a\n" +
 	"\bsequence\x18# \x01(\x04R\bsequence\x120\n" +
-	"\x11election_duration\x18$ \x01(\x03H\x00R\x10electionDuration\x88\x01\x01\x1a<\n" +
+	"\x11election_duration\x18$ \x01(\x03H\x00R\x10electionDuration\x88\x01\x01\x12\x1f\n" +
+	"\vtail_unread\x18x \x01(\bR\n" +
+	"tailUnread\x12\x1d\n" +
+	"\n" +
+	"held_sites\x18y \x01(\x04R\theldSites\x12&\n" +
+	"\x0ftail_read_sites\x18z \x01(\x04R\rtailReadSites\x1a<\n" +
 	"\x0eStreamIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\x14\n" +
@@ -1441,13 +1544,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eapplied_vector\x18\x01 \x03(\x04R\rappliedVector\x12\x1d\n" +
 	"\n" +
 	"pin_vector\x18\x02 \x03(\x04R\tpinVector\x12\"\n" +
-	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins2\xd3\x02\n" +
+	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins2\xa1\x03\n" +
 	"\x04Peer\x12<\n" +
 	"\aDeliver\x12\x13.shotfs.v1.Envelope\x1a\x1a.shotfs.v1.DeliverResponse(\x01\x12R\n" +
 	"\rBeginRecovery\x12\x1f.shotfs.v1.BeginRecoveryRequest\x1a .shotfs.v1.BeginRecoveryResponse\x12A\n" +
 	"\tReadState\x12\x1b.shotfs.v1.ReadStateRequest\x1a\x15.shotfs.v1.StatePiece0\x01\x12:\n" +
 	"\x05Probe\x12\x17.shotfs.v1.ProbeRequest\x1a\x18.shotfs.v1.ProbeResponse\x12:\n" +
-	"\fLocateChunks\x12\x14.shotfs.v1.ChunkList\x1a\x14.shotfs.v1.ChunkListB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\fLocateChunks\x12\x14.shotfs.v1.ChunkList\x1a\x14.shotfs.v1.ChunkList\x12L\n" +
+	"\vSuspendTail\x12\x1d.shotfs.v1.SuspendTailRequest\x1a\x1e.shotfs.v1.SuspendTailResponseB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1461,73 +1565,77 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_peer_proto_goTypes = []any{
 	(*ProbeRequest)(nil),          // 0: shotfs.v1.ProbeRequest
 	(*ProbeResponse)(nil),         // 1: shotfs.v1.ProbeResponse
 	(*DeliverResponse)(nil),       // 2: shotfs.v1.DeliverResponse
 	(*BeginRecoveryRequest)(nil),  // 3: shotfs.v1.BeginRecoveryRequest
 	(*BeginRecoveryResponse)(nil), // 4: shotfs.v1.BeginRecoveryResponse
-	(*ReadStateRequest)(nil),      // 5: shotfs.v1.ReadStateRequest
-	(*StatePiece)(nil),            // 6: shotfs.v1.StatePiece
-	(*Envelope)(nil),              // 7: shotfs.v1.Envelope
-	(*StreamHead)(nil),            // 8: shotfs.v1.StreamHead
-	(*DeferredCopyDigest)(nil),    // 9: shotfs.v1.DeferredCopyDigest
-	(*StreamSegment)(nil),         // 10: shotfs.v1.StreamSegment
-	(*SiteHeartbeat)(nil),         // 11: shotfs.v1.SiteHeartbeat
-	(*InboundLink)(nil),           // 12: shotfs.v1.InboundLink
-	(*PeerRequest)(nil),           // 13: shotfs.v1.PeerRequest
-	(*PositionQuery)(nil),         // 14: shotfs.v1.PositionQuery
-	(*PeerResponse)(nil),          // 15: shotfs.v1.PeerResponse
-	(*StabilityReport)(nil),       // 16: shotfs.v1.StabilityReport
-	nil,                           // 17: shotfs.v1.SiteHeartbeat.StreamIdsEntry
-	(*KeyRange)(nil),              // 18: shotfs.v1.KeyRange
-	(*Record)(nil),                // 19: shotfs.v1.Record
-	(*Mutation)(nil),              // 20: shotfs.v1.Mutation
-	(*ChunkList)(nil),             // 21: shotfs.v1.ChunkList
-	(Right)(0),                    // 22: shotfs.v1.Right
-	(*Error)(nil),                 // 23: shotfs.v1.Error
-	(*MutationResult)(nil),        // 24: shotfs.v1.MutationResult
-	(*InstallProgress)(nil),       // 25: shotfs.v1.InstallProgress
-	(*Pin)(nil),                   // 26: shotfs.v1.Pin
+	(*SuspendTailRequest)(nil),    // 5: shotfs.v1.SuspendTailRequest
+	(*SuspendTailResponse)(nil),   // 6: shotfs.v1.SuspendTailResponse
+	(*ReadStateRequest)(nil),      // 7: shotfs.v1.ReadStateRequest
+	(*StatePiece)(nil),            // 8: shotfs.v1.StatePiece
+	(*Envelope)(nil),              // 9: shotfs.v1.Envelope
+	(*StreamHead)(nil),            // 10: shotfs.v1.StreamHead
+	(*DeferredCopyDigest)(nil),    // 11: shotfs.v1.DeferredCopyDigest
+	(*StreamSegment)(nil),         // 12: shotfs.v1.StreamSegment
+	(*SiteHeartbeat)(nil),         // 13: shotfs.v1.SiteHeartbeat
+	(*InboundLink)(nil),           // 14: shotfs.v1.InboundLink
+	(*PeerRequest)(nil),           // 15: shotfs.v1.PeerRequest
+	(*PositionQuery)(nil),         // 16: shotfs.v1.PositionQuery
+	(*PeerResponse)(nil),          // 17: shotfs.v1.PeerResponse
+	(*StabilityReport)(nil),       // 18: shotfs.v1.StabilityReport
+	nil,                           // 19: shotfs.v1.SiteHeartbeat.StreamIdsEntry
+	(*KeyRange)(nil),              // 20: shotfs.v1.KeyRange
+	(*Record)(nil),                // 21: shotfs.v1.Record
+	(*Mutation)(nil),              // 22: shotfs.v1.Mutation
+	(*ChunkList)(nil),             // 23: shotfs.v1.ChunkList
+	(Right)(0),                    // 24: shotfs.v1.Right
+	(*Error)(nil),                 // 25: shotfs.v1.Error
+	(*MutationResult)(nil),        // 26: shotfs.v1.MutationResult
+	(*InstallProgress)(nil),       // 27: shotfs.v1.InstallProgress
+	(*Pin)(nil),                   // 28: shotfs.v1.Pin
 }
 var file_peer_proto_depIdxs = []int32{
-	18, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
-	11, // 1: shotfs.v1.Envelope.heartbeat:type_name -> shotfs.v1.SiteHeartbeat
-	10, // 2: shotfs.v1.Envelope.segment:type_name -> shotfs.v1.StreamSegment
-	8,  // 3: shotfs.v1.Envelope.acknowledgement:type_name -> shotfs.v1.StreamHead
-	13, // 4: shotfs.v1.Envelope.request:type_name -> shotfs.v1.PeerRequest
-	15, // 5: shotfs.v1.Envelope.response:type_name -> shotfs.v1.PeerResponse
-	16, // 6: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
-	8,  // 7: shotfs.v1.DeferredCopyDigest.last_record:type_name -> shotfs.v1.StreamHead
-	19, // 8: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
-	8,  // 9: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
-	12, // 10: shotfs.v1.SiteHeartbeat.inbound_links:type_name -> shotfs.v1.InboundLink
-	17, // 11: shotfs.v1.SiteHeartbeat.stream_ids:type_name -> shotfs.v1.SiteHeartbeat.StreamIdsEntry
-	9,  // 12: shotfs.v1.SiteHeartbeat.deferred_copy_digest:type_name -> shotfs.v1.DeferredCopyDigest
-	20, // 13: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
-	14, // 14: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
-	8,  // 15: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
-	21, // 16: shotfs.v1.PeerRequest.locate_chunks:type_name -> shotfs.v1.ChunkList
-	22, // 17: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
-	23, // 18: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
-	24, // 19: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
-	20, // 20: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
-	25, // 21: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
-	21, // 22: shotfs.v1.PeerResponse.located_chunks:type_name -> shotfs.v1.ChunkList
-	26, // 23: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
-	7,  // 24: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
+	20, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
+	13, // 1: shotfs.v1.Envelope.heartbeat:type_name -> shotfs.v1.SiteHeartbeat
+	12, // 2: shotfs.v1.Envelope.segment:type_name -> shotfs.v1.StreamSegment
+	10, // 3: shotfs.v1.Envelope.acknowledgement:type_name -> shotfs.v1.StreamHead
+	15, // 4: shotfs.v1.Envelope.request:type_name -> shotfs.v1.PeerRequest
+	17, // 5: shotfs.v1.Envelope.response:type_name -> shotfs.v1.PeerResponse
+	18, // 6: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
+	10, // 7: shotfs.v1.DeferredCopyDigest.last_record:type_name -> shotfs.v1.StreamHead
+	21, // 8: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
+	10, // 9: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
+	14, // 10: shotfs.v1.SiteHeartbeat.inbound_links:type_name -> shotfs.v1.InboundLink
+	19, // 11: shotfs.v1.SiteHeartbeat.stream_ids:type_name -> shotfs.v1.SiteHeartbeat.StreamIdsEntry
+	11, // 12: shotfs.v1.SiteHeartbeat.deferred_copy_digest:type_name -> shotfs.v1.DeferredCopyDigest
+	22, // 13: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
+	16, // 14: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
+	10, // 15: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
+	23, // 16: shotfs.v1.PeerRequest.locate_chunks:type_name -> shotfs.v1.ChunkList
+	24, // 17: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
+	25, // 18: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
+	26, // 19: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
+	22, // 20: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
+	27, // 21: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
+	23, // 22: shotfs.v1.PeerResponse.located_chunks:type_name -> shotfs.v1.ChunkList
+	28, // 23: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
+	9,  // 24: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
 	3,  // 25: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
-	5,  // 26: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
+	7,  // 26: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
 	0,  // 27: shotfs.v1.Peer.Probe:input_type -> shotfs.v1.ProbeRequest
-	21, // 28: shotfs.v1.Peer.LocateChunks:input_type -> shotfs.v1.ChunkList
-	2,  // 29: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
-	4,  // 30: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
-	6,  // 31: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
-	1,  // 32: shotfs.v1.Peer.Probe:output_type -> shotfs.v1.ProbeResponse
-	21, // 33: shotfs.v1.Peer.LocateChunks:output_type -> shotfs.v1.ChunkList
-	29, // [29:34] is the sub-list for method output_type
-	24, // [24:29] is the sub-list for method input_type
+	23, // 28: shotfs.v1.Peer.LocateChunks:input_type -> shotfs.v1.ChunkList
+	5,  // 29: shotfs.v1.Peer.SuspendTail:input_type -> shotfs.v1.SuspendTailRequest
+	2,  // 30: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
+	4,  // 31: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
+	8,  // 32: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
+	1,  // 33: shotfs.v1.Peer.Probe:output_type -> shotfs.v1.ProbeResponse
+	23, // 34: shotfs.v1.Peer.LocateChunks:output_type -> shotfs.v1.ChunkList
+	6,  // 35: shotfs.v1.Peer.SuspendTail:output_type -> shotfs.v1.SuspendTailResponse
+	30, // [30:36] is the sub-list for method output_type
+	24, // [24:30] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1542,7 +1650,7 @@ func file_peer_proto_init() {
 	file_exclusion_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
-	file_peer_proto_msgTypes[7].OneofWrappers = []any{
+	file_peer_proto_msgTypes[9].OneofWrappers = []any{
 		(*Envelope_Heartbeat)(nil),
 		(*Envelope_Segment)(nil),
 		(*Envelope_Acknowledgement)(nil),
@@ -1550,8 +1658,8 @@ func file_peer_proto_init() {
 		(*Envelope_Response)(nil),
 		(*Envelope_StabilityReport)(nil),
 	}
-	file_peer_proto_msgTypes[11].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[13].OneofWrappers = []any{
+	file_peer_proto_msgTypes[13].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[15].OneofWrappers = []any{
 		(*PeerRequest_Mutation)(nil),
 		(*PeerRequest_BorrowInode)(nil),
 		(*PeerRequest_PositionQuery)(nil),
@@ -1565,7 +1673,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Peer_ReadState_FullMethodName     = "/shotfs.v1.Peer/ReadState"
 	Peer_Probe_FullMethodName         = "/shotfs.v1.Peer/Probe"
 	Peer_LocateChunks_FullMethodName  = "/shotfs.v1.Peer/LocateChunks"
+	Peer_SuspendTail_FullMethodName   = "/shotfs.v1.Peer/SuspendTail"
 )
 
 // PeerClient is the client API for Peer service.
@@ -42,6 +43,8 @@ type PeerClient interface {
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
 	// LocateChunks has the leader of the caller's own site ask the other sites, as PeerRequest.locate_chunks.
 	LocateChunks(ctx context.Context, in *ChunkList, opts ...grpc.CallOption) (*ChunkList, error)
+	// SuspendTail tells the leader of the caller's own site that the caller is about to stop.
+	SuspendTail(ctx context.Context, in *SuspendTailRequest, opts ...grpc.CallOption) (*SuspendTailResponse, error)
 }
 
 type peerClient struct {
@@ -114,6 +117,16 @@ func (c *peerClient) LocateChunks(ctx context.Context, in *ChunkList, opts ...gr
 	return out, nil
 }
 
+func (c *peerClient) SuspendTail(ctx context.Context, in *SuspendTailRequest, opts ...grpc.CallOption) (*SuspendTailResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SuspendTailResponse)
+	err := c.cc.Invoke(ctx, Peer_SuspendTail_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -128,6 +141,8 @@ type PeerServer interface {
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
 	// LocateChunks has the leader of the caller's own site ask the other sites, as PeerRequest.locate_chunks.
 	LocateChunks(context.Context, *ChunkList) (*ChunkList, error)
+	// SuspendTail tells the leader of the caller's own site that the caller is about to stop.
+	SuspendTail(context.Context, *SuspendTailRequest) (*SuspendTailResponse, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -152,6 +167,9 @@ func (UnimplementedPeerServer) Probe(context.Context, *ProbeRequest) (*ProbeResp
 }
 func (UnimplementedPeerServer) LocateChunks(context.Context, *ChunkList) (*ChunkList, error) {
 	return nil, status.Error(codes.Unimplemented, "method LocateChunks not implemented")
+}
+func (UnimplementedPeerServer) SuspendTail(context.Context, *SuspendTailRequest) (*SuspendTailResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SuspendTail not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -246,6 +264,24 @@ func _Peer_LocateChunks_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_SuspendTail_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuspendTailRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).SuspendTail(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_SuspendTail_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).SuspendTail(ctx, req.(*SuspendTailRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -264,6 +300,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LocateChunks",
 			Handler:    _Peer_LocateChunks_Handler,
+		},
+		{
+			MethodName: "SuspendTail",
+			Handler:    _Peer_SuspendTail_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

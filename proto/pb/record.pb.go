@@ -91,6 +91,7 @@ type Command struct {
 	//	*Command_Install
 	//	*Command_Export
 	//	*Command_ExcludeSites
+	//	*Command_SetTailPermit
 	Step          isCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -246,6 +247,15 @@ func (x *Command) GetExcludeSites() *ExcludedSites {
 	return nil
 }
 
+func (x *Command) GetSetTailPermit() bool {
+	if x != nil {
+		if x, ok := x.Step.(*Command_SetTailPermit); ok {
+			return x.SetTailPermit
+		}
+	}
+	return false
+}
+
 type isCommand_Step interface {
 	isCommand_Step()
 }
@@ -296,6 +306,10 @@ type Command_ExcludeSites struct {
 	ExcludeSites *ExcludedSites `protobuf:"bytes,120,opt,name=exclude_sites,json=excludeSites,proto3,oneof"`
 }
 
+type Command_SetTailPermit struct {
+	SetTailPermit bool `protobuf:"varint,121,opt,name=set_tail_permit,json=setTailPermit,proto3,oneof"` // From cluster version 5. See protocol/tail_hold.go in internal/meta/replication.
+}
+
 func (*Command_Bootstrap) isCommand_Step() {}
 
 func (*Command_Mutation) isCommand_Step() {}
@@ -317,6 +331,8 @@ func (*Command_Install) isCommand_Step() {}
 func (*Command_Export) isCommand_Step() {}
 
 func (*Command_ExcludeSites) isCommand_Step() {}
+
+func (*Command_SetTailPermit) isCommand_Step() {}
 
 // BootstrapCommand creates the root, owned by the site with the lowest ID. Every
 // founding site proposes the same list. It is ignored once the site has a namespace.
@@ -1303,6 +1319,7 @@ type Effect struct {
 	//	*Effect_SetHolder
 	//	*Effect_SetStaging
 	//	*Effect_SetExcludedSites
+	//	*Effect_SetTailPermit
 	//	*Effect_SettleDeparture
 	//	*Effect_SetQuota
 	//	*Effect_RaiseSaveHorizon
@@ -1612,6 +1629,15 @@ func (x *Effect) GetSetExcludedSites() *ExcludedSites {
 	return nil
 }
 
+func (x *Effect) GetSetTailPermit() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_SetTailPermit); ok {
+			return x.SetTailPermit
+		}
+	}
+	return false
+}
+
 func (x *Effect) GetSettleDeparture() *Departure {
 	if x != nil {
 		if x, ok := x.Change.(*Effect_SettleDeparture); ok {
@@ -1787,6 +1813,10 @@ type Effect_SetExcludedSites struct {
 	SetExcludedSites *ExcludedSites `protobuf:"bytes,120,opt,name=set_excluded_sites,json=setExcludedSites,proto3,oneof"`
 }
 
+type Effect_SetTailPermit struct {
+	SetTailPermit bool `protobuf:"varint,121,opt,name=set_tail_permit,json=setTailPermit,proto3,oneof"`
+}
+
 type Effect_SettleDeparture struct {
 	SettleDeparture *Departure `protobuf:"bytes,43,opt,name=settle_departure,json=settleDeparture,proto3,oneof"`
 }
@@ -1862,6 +1892,8 @@ func (*Effect_SetHolder) isEffect_Change() {}
 func (*Effect_SetStaging) isEffect_Change() {}
 
 func (*Effect_SetExcludedSites) isEffect_Change() {}
+
+func (*Effect_SetTailPermit) isEffect_Change() {}
 
 func (*Effect_SettleDeparture) isEffect_Change() {}
 
@@ -2711,7 +2743,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"\frecord.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0fexclusion.proto\x1a\n" +
 	"meta.proto\x1a\x0emutation.proto\x1a\n" +
-	"seal.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"\xa0\x05\n" +
+	"seal.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"\xca\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12;\n" +
@@ -2726,7 +2758,8 @@ const file_record_proto_rawDesc = "" +
 	"\ainstall\x18\n" +
 	" \x01(\v2\x19.shotfs.v1.InstallCommandH\x00R\ainstall\x122\n" +
 	"\x06export\x18\f \x01(\v2\x18.shotfs.v1.ExportCommandH\x00R\x06export\x12?\n" +
-	"\rexclude_sites\x18x \x01(\v2\x18.shotfs.v1.ExcludedSitesH\x00R\fexcludeSitesB\x06\n" +
+	"\rexclude_sites\x18x \x01(\v2\x18.shotfs.v1.ExcludedSitesH\x00R\fexcludeSites\x12(\n" +
+	"\x0fset_tail_permit\x18y \x01(\bH\x00R\rsetTailPermitB\x06\n" +
 	"\x04step\"f\n" +
 	"\x10BootstrapCommand\x12)\n" +
 	"\x05sites\x18\x01 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\x12'\n" +
@@ -2799,7 +2832,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\xcb\x0f\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\xf5\x0f\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2839,7 +2872,8 @@ const file_record_proto_rawDesc = "" +
 	"set_holder\x18* \x01(\v2\x17.shotfs.v1.HolderEffectH\x00R\tsetHolder\x12;\n" +
 	"\vset_staging\x18n \x01(\v2\x18.shotfs.v1.StagingEffectH\x00R\n" +
 	"setStaging\x12H\n" +
-	"\x12set_excluded_sites\x18x \x01(\v2\x18.shotfs.v1.ExcludedSitesH\x00R\x10setExcludedSites\x12A\n" +
+	"\x12set_excluded_sites\x18x \x01(\v2\x18.shotfs.v1.ExcludedSitesH\x00R\x10setExcludedSites\x12(\n" +
+	"\x0fset_tail_permit\x18y \x01(\bH\x00R\rsetTailPermit\x12A\n" +
 	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12/\n" +
 	"\tset_quota\x18Z \x01(\v2\x10.shotfs.v1.QuotaH\x00R\bsetQuota\x12.\n" +
 	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizon\x127\n" +
@@ -3094,6 +3128,7 @@ func file_record_proto_init() {
 		(*Command_Install)(nil),
 		(*Command_Export)(nil),
 		(*Command_ExcludeSites)(nil),
+		(*Command_SetTailPermit)(nil),
 	}
 	file_record_proto_msgTypes[8].OneofWrappers = []any{
 		(*InstallCommand_Begin)(nil),
@@ -3129,6 +3164,7 @@ func file_record_proto_init() {
 		(*Effect_SetHolder)(nil),
 		(*Effect_SetStaging)(nil),
 		(*Effect_SetExcludedSites)(nil),
+		(*Effect_SetTailPermit)(nil),
 		(*Effect_SettleDeparture)(nil),
 		(*Effect_SetQuota)(nil),
 		(*Effect_RaiseSaveHorizon)(nil),

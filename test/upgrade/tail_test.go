@@ -120,7 +120,7 @@ func TestSyncAppliesARenameInTheTailOfTheRelease(t *testing.T) {
 	require.DirExists(t, c.GetPath("van", "lon/renamed/shot"))
 }
 
-// van returns from a backup without its bucket, so only lon can find the saves before version 5 makes the tail obsolete.
+// van returns from a backup without its bucket, so only lon can find the saves.
 func TestRaiseImportsTheTailOfTheRelease(t *testing.T) {
 	ctx, c := t.Context(), startTailCluster(t, "van")
 	require.NoError(t, c.Stop(ctx, "van-meta-1"))

@@ -37,8 +37,9 @@ func TestCutOffSiteLearnsOfItsRetirementFromTheBucket(t *testing.T) {
 	require.ErrorContains(t, s.lon.syncOwnDirectory(), "retired")
 }
 
-func TestSyncAndRetirementNeedNoBucket(t *testing.T) {
-	s := newTwoSiteScenario(t)
+func TestSyncAndRetirementAtOneOfSeveralSitesNeedNoBucket(t *testing.T) {
+	s := newScenario(t)
+	s.createBucket()
 	s.bucket.cutSites = core.AllLocations
 	s.lon.destroy()
 	s.runFor(outageDuration)

@@ -101,7 +101,7 @@ func (s *site) checkSuccessfulRequest(tracked *request) {
 		wasPeer := func(peer *pb.SiteInfo) bool {
 			return peer.GetId() != uint32(s.id) && !peer.GetRetired() && !s.wasAddedAfter(peer, tracked)
 		}
-		if tracked.mutation.GetDurable() && !hasSecondSite && slices.ContainsFunc(s.getStatus().Sites, wasPeer) {
+		if tracked.mutation.GetDurable() && !hasSecondSite && !slices.ContainsFunc(tracked.executions, s.bucket.hasRecord) && slices.ContainsFunc(s.getStatus().Sites, wasPeer) {
 			s.failf("%v succeeded before a second site applied it", tracked.mutation)
 		}
 	})

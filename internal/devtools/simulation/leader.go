@@ -53,6 +53,7 @@ func (s *site) electLeader() {
 	elected.engine, err = protocol.NewEngine(protocol.Options{
 		Environment:      elected,
 		FenceStore:       elected,
+		TailStore:        elected,
 		Site:             s.id,
 		Node:             fmt.Sprintf("%s-meta-%d", s.getName(), s.term%3),
 		Term:             s.term,
@@ -68,6 +69,7 @@ func (s *site) electLeader() {
 		return
 	}
 	s.leader = elected
+	elected.confirmState()
 	s.logEvent("election", "site", s.id, "term", s.term)
 	s.scheduleRepeatedly(maxTickInterval, func() bool {
 		elected.stepEngine(func() {})

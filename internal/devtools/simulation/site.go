@@ -34,13 +34,16 @@ type site struct {
 	deposed    *leader // An earlier leader that does not know of its successor.
 	clients    []*client
 
-	offlineActions []func()             // See runOnceProtected.
-	locatedChunks  map[string]*pb.Chunk // By ID. See startChunkInquiries.
+	erasedCopies   map[copyKey]*pb.ChunkStamp // By a restore.
+	offlineActions []func()                   // See runOnceProtected.
+	locatedChunks  map[string]*pb.Chunk       // By ID. See startChunkInquiries.
 
 	destroyed bool
 	retiring  bool
 	restored  bool
 	outdated  bool // Restored, and not yet recovered.
+	// isUnconfirmed lasts from a restart of all voters until Engine.ConfirmState succeeds. Only runs with a bucket model it.
+	isUnconfirmed bool
 }
 
 // checkpoint is a copy of a store.
@@ -176,6 +179,6 @@ func (s *site) loadCheckpoint(source checkpoint) {
 		s.checkError(batch.SetRepr(append([]byte(nil), source.batch...)))
 		s.checkError(s.store.Apply(&batch, pebble.NoSync))
 	}
-	s.machine, s.checkpoint = namespace.NewMachine(s.id), source
+	s.machine, s.checkpoint, s.isUnconfirmed = namespace.NewMachine(s.id), source, s.bucket != nil
 	s.checkError(s.machine.Reset(s.store))
 }

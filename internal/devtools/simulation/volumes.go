@@ -44,8 +44,10 @@ func (s *site) startCollector() {
 		if s.leader != nil && s.isServing() {
 			s.expireVersions()
 			s.expireSaveOutcomes()
-			s.drainDeletionQueue()
-			s.deleteOrphans(drawElement(s.simulation, []core.Location{s.id.Location(), core.LocationBucket}))
+			if !s.isUnconfirmed {
+				s.drainDeletionQueue()
+				s.deleteOrphans(drawElement(s.simulation, []core.Location{s.id.Location(), core.LocationBucket}))
+			}
 		}
 		return !s.destroyed
 	})
@@ -127,7 +129,11 @@ func (s *site) deleteOrphans(location core.Location) {
 // deleteCopy checks that no site lists the copy, and that no client has opened a version that does.
 func (s *site) deleteCopy(key copyKey, reason string) {
 	s.countEvent(reason, "site", s.id, "location", key.location, "chunk", core.ChunkID([]byte(key.chunk)))
-	delete(s.copies, key)
+	// An unannounced restore can replace the listed copy by one of an earlier generation, which a recovered drop then deletes.
+	isListedCopyErased := key.location == s.id.Location() && s.copies[key].GetGeneration() < s.erasedCopies[key].GetGeneration()
+	if delete(s.copies, key); isListedCopyErased {
+		return
+	}
 	namesCopy := func(chunk *pb.Chunk) bool {
 		return string(chunk.GetId()) == key.chunk && core.GetLocations(chunk).Contains(key.location)
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Tail gives access to one site's objects under core.TailPrefix, which package protocol reads and deletes.
+// Tail gives access to one site's objects under core.TailPrefix, which package protocol maintains.
 type Tail struct {
 	store store
 	site  uint32
@@ -19,11 +19,11 @@ type Tail struct {
 // GetTail returns the Tail of site.
 func (a *Archive) GetTail(site core.SiteID) Tail { return Tail{a.store, uint32(site)} }
 
-// PutEmptyObject succeeds without a change if key exists.
-func (t Tail) PutEmptyObject(ctx context.Context, key string) error {
+// PutObject succeeds without a change if key exists.
+func (t Tail) PutObject(ctx context.Context, key string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
 	defer cancel()
-	_, err := volumeclient.CallArchiveStore(ctx, t.store.volumes, "", pb.ArchiveStoreClient.PutArchiveObject, &pb.ArchiveObject{Site: t.site, Key: key})
+	_, err := volumeclient.CallArchiveStore(ctx, t.store.volumes, "", pb.ArchiveStoreClient.PutArchiveObject, &pb.ArchiveObject{Site: t.site, Key: key, Data: data})
 	if core.GetKind(err) == core.KindConflict { // A concurrent upload, which may still fail, also causes it.
 		_, err = t.GetObjects(ctx, []string{key})
 	}

@@ -54,6 +54,8 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 		t.applySnapshotEffect(change.Snapshot)
 	case *pb.Effect_SetExcludedSites:
 		t.setExcludedSites(change.SetExcludedSites)
+	case *pb.Effect_SetTailPermit:
+		t.setTailPermit(change.SetTailPermit)
 	case *pb.Effect_AddSite:
 		t.addSite(change.AddSite)
 	case *pb.Effect_RetireSite:

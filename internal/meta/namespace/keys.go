@@ -17,6 +17,7 @@ const (
 	tableSettings       table = 0x01 // -> StoredSettings
 	tablePolicy         table = 0x02 // -> PolicyEffect
 	tablePrefetchPins   table = 0x03 // site -> PrefetchPins
+	tableTailPermit     table = 0x04 // site -> the position of the record that granted it, or zero once it is withdrawn
 	tableInode          table = 0x10 // inode -> StoredInode
 	tableEntry          table = 0x11 // parent, name -> type, StoredLinkOrigin, inode
 	tableChunk          table = 0x12 // chunk ID -> StoredChunk

@@ -182,6 +182,8 @@ func (t *transaction) applyCommand(command *Command) error {
 		return t.advanceStability(step.Stability)
 	case *pb.Command_ExcludeSites:
 		return t.executePlan(func(p *planner) error { return p.planExcludedSites(step.ExcludeSites) })
+	case *pb.Command_SetTailPermit:
+		return t.executePlan(func(p *planner) error { return p.planTailPermit(step.SetTailPermit) })
 	case *pb.Command_Install:
 		return t.installState(step.Install)
 	case *pb.Command_Export:

@@ -3,9 +3,7 @@ package replication
 import (
 	"context"
 
-	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/replication/protocol"
-	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -20,8 +18,8 @@ func (r *Replicator) LocateChunks(ctx context.Context, chunks []*pb.Chunk) ([]*p
 }
 
 func (s peerService) LocateChunks(ctx context.Context, request *pb.ChunkList) (*pb.ChunkList, error) {
-	if caller := transport.GetPeerIdentity(ctx); caller.Site != s.replicator.site {
-		return nil, core.Errorf(core.KindPermission, "node %s belongs to another site", caller.Name)
+	if err := s.checkOwnSite(ctx); err != nil {
+		return nil, err
 	}
 	located, err := callEngine(ctx, s.replicator, func(engine *protocol.Engine, done func([]*pb.Chunk, error)) func() {
 		return engine.LocateChunks(request.GetChunks(), done)

@@ -31,9 +31,16 @@ func (s peerService) Deliver(stream pb.Peer_DeliverServer) error {
 	}
 }
 
-func (s peerService) BeginRecovery(ctx context.Context, _ *pb.BeginRecoveryRequest) (*pb.BeginRecoveryResponse, error) {
+func (s peerService) checkOwnSite(ctx context.Context) error {
 	if caller := transport.GetPeerIdentity(ctx); caller.Site != s.replicator.site {
-		return nil, core.Errorf(core.KindPermission, "node %s belongs to another site", caller.Name)
+		return core.Errorf(core.KindPermission, "node %s belongs to another site", caller.Name)
+	}
+	return nil
+}
+
+func (s peerService) BeginRecovery(ctx context.Context, _ *pb.BeginRecoveryRequest) (*pb.BeginRecoveryResponse, error) {
+	if err := s.checkOwnSite(ctx); err != nil {
+		return nil, err
 	}
 	finishGrant := s.replicator.consent.grant()
 	defer finishGrant()

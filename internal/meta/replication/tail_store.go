@@ -3,27 +3,41 @@ package replication
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/internal/meta/replication/protocol"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// ImportTails is protocol.Engine.ImportTails.
-func (r *Replicator) ImportTails(ctx context.Context) error {
-	_, err := callEngine(ctx, r, func(engine *protocol.Engine, done func(struct{}, error)) func() {
-		engine.ImportTails(func(err error) { done(struct{}{}, err) })
-		return nil
-	})
-	return err
+// tailSuspensionTimeout covers a commit and a round trip to the other site.
+const tailSuspensionTimeout = time.Second
+
+// SuspendTail has the leader call protocol.Engine.SuspendTail. Call it before this node stops. A failure costs only what that call gains.
+func (r *Replicator) SuspendTail(ctx context.Context) {
+	cluster := r.options.Endpoint.Config()
+	status, err := namespace.ReadView(r.viewNamespace, (*namespace.View).GetStatus)
+	if err != nil || cluster.Bucket == nil || status.ActiveSites.Len() != 2 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, tailSuspensionTimeout)
+	defer cancel()
+	if connection, err := r.getLeaderConnection(); err == nil {
+		_, _ = pb.NewPeerClient(connection).SuspendTail(ctx, &pb.SuspendTailRequest{})
+	}
+}
+
+func (s peerService) SuspendTail(ctx context.Context, _ *pb.SuspendTailRequest) (*pb.SuspendTailResponse, error) {
+	if err := s.checkOwnSite(ctx); err != nil {
+		return nil, err
+	}
+	return &pb.SuspendTailResponse{}, s.replicator.runOnEngine(ctx, (*protocol.Engine).SuspendTail)
 }
 
 // tailStore implements protocol.TailStore.
 type tailStore struct{ *runner }
-
-func (s tailStore) PredatesVersion5() bool {
-	return s.endpoint.GetInitialClusterVersion() < core.ClusterVersion5
-}
 
 func (s tailStore) IsFounder(id core.SiteID) bool {
 	return slices.ContainsFunc(s.endpoint.Config().Sites, func(site config.Site) bool { return site.ID == id && !site.Joined })
@@ -33,9 +47,9 @@ func (s tailStore) IsStateConfirmed() bool {
 	return s.replicator.options.IsStateConfirmed != nil && s.replicator.options.IsStateConfirmed()
 }
 
-func (s tailStore) PutEmptyObject(site core.SiteID, key string, done func(error)) {
+func (s tailStore) PutObject(site core.SiteID, key string, data []byte, done func(error)) {
 	s.startTask(func(ctx context.Context) {
-		err := s.replicator.archive.GetTail(site).PutEmptyObject(ctx, key)
+		err := s.replicator.archive.GetTail(site).PutObject(ctx, key, data)
 		s.enqueueEvent(func() { done(err) })
 	})
 }

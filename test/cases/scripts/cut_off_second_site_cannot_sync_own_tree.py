@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail.
 """B14, G6: with two sites, `sync` and `verify` of a cut-off site's own directory fail, also in offline mode, so no farm task can run there.
 
 With --control the site still reaches the bucket."""

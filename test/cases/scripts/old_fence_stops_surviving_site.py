@@ -18,10 +18,12 @@ def check_survivor():
             cluster.run_cli("site", "retire", "lon", "--heir", "van", "--force")
         cluster.run_dev("kill", "van")
         subprocess.run(["umount", "-l", cluster.get_mount("van")])
-        cluster.run_cli("site", "retire", "van", "--heir", "lon")
+        result = cluster.run_cli("site", "retire", "van", "--heir", "lon", check=False)
+        assert "fenced for good" in result.stderr, result.stderr  # It cannot read van's tail yet.
         cluster.run_dev("heal")
         if not IS_CONTROL:  # As docs/operations.md asks.
             os.unlink(cluster.get_data_directory("bucket") + "/objects/shotfs/stamps-v1/2")
+        wait_until(lambda: cluster.run_cli("site", "retire", "van", "--heir", "lon", check=False).returncode == 0, 60, 1)
         remove_location_from_config(cluster, "van")
         wait_for_reload(cluster)
         names = add_site_to_config(cluster, "mum", 3)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O8. van retires lon during a cut of their link, while the bucket is down for a few seconds. The fence is never written, not even
+"""O8. van retires lon while lon reaches no other site, and the bucket is down for a few seconds. The fence is never written, not even
 when the command is repeated. So lon, which reaches the bucket again, passes `sync` and serves a frame that van has replaced.
 
 With --control the bucket stays up."""
@@ -8,12 +8,14 @@ from event_helpers import wait_for_partition
 
 
 def check_sync():
-    with Cluster(mount_count=1, meta_nodes=1, volume_nodes=2, **TWO_SITES) as cluster:
+    with Cluster(mount_count=1, meta_nodes=1, volume_nodes=2) as cluster:
         lon, van = cluster.get_mount("lon"), cluster.get_mount("van")
         write_file(lon + "/frame", b"old")
         wait_until_healthy(cluster)
-        cluster.run_dev("partition", "lon", "van")
+        for peer in ("van", "mum"):
+            cluster.run_dev("partition", "lon", peer)
         wait_for_partition(cluster, "lon", "van")
+        wait_for_partition(cluster, "lon", "mum")
         if not IS_CONTROL:
             cluster.run_dev("kill", "bucket")
         result = cluster.run_cli("site", "retire", "lon", "--heir", "van")

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
+# Variant: --bucket-down
 """B10, G2, O14: lon saves while van is down, and then its machines return to a snapshot. It starts without --restored, with van up
-and the bucket unreachable. It serves and forks its stream, and later gives up the saves in the bucket for good.
-Each of those saves must either fail with EIO or survive the rollback.
+and the bucket unreachable. It must not fork its stream: those saves must succeed and survive, as must any that it acknowledges afterwards.
 
-With --control the bucket stays reachable."""
-import errno
+With --bucket-down van cannot reach the bucket either. With --control the bucket stays reachable."""
 from operator_helpers import *
 from meta_helpers import *
 
@@ -24,25 +23,25 @@ def check_rollback():
         for index in range(3):
             name, content = f"frame.{index:04}.exr", os.urandom(300_000)
             error, _ = call_timed(write_file, f"{shot}/{name}", content)
-            if error:
-                check_promise(error.errno == errno.EIO, f"the save of {name} without van gave '{describe_error(error)}', expected success or EIO")
-                break
+            check_promise(not error, f"the save of {name} without van gave '{describe_error(error)}'")
             frames[name] = content
         cluster.run_dev("kill", "lon")
         restore_data_directories(cluster, names)
         for name in names:
             copy_directory(f"{cluster.work_directory}/state-{name}", f"{cluster.directory}/state/{name}")
-        cluster.run_dev("start", "van")
+        if "--bucket-down" in sys.argv:
+            cluster.run_dev("partition", "van", "bucket")
+        cluster.run_dev("start", "van", check="--bucket-down" not in sys.argv)
         if not IS_CONTROL:
             cluster.run_dev("partition", "lon", "bucket")
         cluster.run_dev("start", "lon", check=False)
-        poll_until(lambda: os.path.ismount(cluster.get_mount("lon")) and not call_timed(write_file, shot + "/note", b"note")[0], 15, 0.5)
+        if poll_until(lambda: os.path.ismount(cluster.get_mount("lon")) and not call_timed(write_file, shot + "/note", b"note")[0], 15, 0.5):
+            frames["note"] = b"note"
         cluster.run_dev("heal")
         wait_until_healthy(cluster)
         sync_sites(cluster, "van")
         failures = list_unreadable_files(cluster.get_mount("van") + "/shot", frames)
         check_promise(not failures, f"status has no problem, and saved frames are lost: {failures}")
-        return f"lon acknowledged {len(frames) - 1} of 3 saves without van"
 
 
 run_case(check_rollback)

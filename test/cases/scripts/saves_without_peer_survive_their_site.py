@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Variant: --recover
 """G2, G16: lon saves while van, the only other site, is down. Then lon is destroyed, and van returns.
 The saves must survive lon's retirement or, with --recover, its recovery on empty disks."""

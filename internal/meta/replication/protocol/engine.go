@@ -145,9 +145,15 @@ func NewEngine(options Options) (*Engine, error) {
 	e.startLoop("end offline mode", (*task).endOfflineMode)
 	e.startLoop("poll the fence", (*task).pollFence)
 	e.startLoop("write missing fences", new(fenceWriter).writeMissingFences)
-	if e.TailStore != nil && e.TailStore.PredatesVersion5() {
-		e.startLoop("remove tails", new(tailRemover).removeTails)
+	e.tail.isRemovalDue = true
+	if len(e.PreviousPeers) > 0 { // The previous leader may have stopped, and this node may be about to.
+		e.tail.permitTime = tailPermitDelay
 	}
+	e.startLoop("grant the tail's permit", (*task).grantTailPermit)
+	e.startLoop("write the tail", (*task).writeTail)
+	e.startLoop("read the own tail", (*task).readOwnTail)
+	e.startLoop("read held tails", (*task).readHeldTails)
+	e.startLoop("remove tails", (*task).removeTails)
 	return e, nil
 }
 
@@ -205,7 +211,9 @@ func (e *Engine) ReceiveDelivery(delivery Delivery) {
 	case *pb.Envelope_Heartbeat:
 		e.receiveHeartbeat(sender, envelope)
 	case *pb.Envelope_Segment:
-		e.receiveSegment(delivery)
+		if !e.peers[source].isHeld {
+			e.receiveSegment(delivery)
+		}
 	case *pb.Envelope_Acknowledgement:
 		e.receiveAcknowledgement(body.Acknowledgement)
 	case *pb.Envelope_Request:

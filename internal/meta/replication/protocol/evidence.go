@@ -80,12 +80,7 @@ func (t *task) callVerifier(start func(done func(error))) error {
 	if t.Verifier == nil {
 		return nil
 	}
-	var result *error
-	start(func(err error) { result = &err })
-	if err := t.waitUntil(func() bool { return result != nil }); err != nil {
-		return err
-	}
-	return *result
+	return t.awaitResult(start)
 }
 
 // getUnknownSites returns the other configured sites that are neither members nor fenced.
@@ -161,5 +156,5 @@ func (e *Engine) isForeignWithoutStreamIDs(site core.SiteID, heartbeat *pb.SiteH
 	return false
 }
 
-// GetReplicatedPosition returns the last record of the own stream that a peer has confirmed in this term.
-func (e *Engine) GetReplicatedPosition() uint64 { return e.replicatedPrefix }
+// GetReplicatedPosition returns the last record of the own stream that a peer or the bucket has confirmed in this term.
+func (e *Engine) GetReplicatedPosition() uint64 { return max(e.replicatedPrefix, e.tail.position) }

@@ -67,7 +67,7 @@ func (e *Engine) chooseFetchSource(stream core.SiteID) core.SiteID {
 	var best core.SiteID
 	for site := range e.knownSites.all() {
 		position, bestPosition := e.peers[site].applied.Get(stream), e.peers[best].applied.Get(stream)
-		if position <= queue.received || !e.hasHeartbeatWithin(site, linkTimeout) || !e.isReachable(site) {
+		if position <= queue.received || !e.hasHeartbeatWithin(site, linkTimeout) || !e.isReachable(site) || e.peers[site].isHeld {
 			continue
 		}
 		isBetter := position > bestPosition || position == bestPosition && site == stream

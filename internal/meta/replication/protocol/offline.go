@@ -70,21 +70,25 @@ func (e *Engine) acknowledgesLocally() bool {
 		(e.findConnectedPeer() == 0 || e.isIsolated() || e.replicatedPrefix+maxClosingLag < e.offline.unprotectedPosition))
 }
 
-// waitForSecondSite waits until a peer has applied the own stream up to position, unless offline mode waives that.
+// waitForSecondSite waits until a peer or the tail in the bucket has the own stream up to position, unless offline mode waives that.
 func (t *task) waitForSecondSite(position uint64) error {
-	isReplicated := func() bool { return t.replicatedPrefix >= position || t.lacksSecondSite() }
-	t.awaitedPosition = position
-	err := t.requireSecondSite(func() bool { return isReplicated() || t.acknowledgesLocally() })
+	isReplicated := func() bool { return t.GetReplicatedPosition() >= position || t.lacksSecondSite() }
+	t.awaitedPosition, t.tail.requestedPosition = position, max(t.tail.requestedPosition, position)
+	err := t.waitUntil(func() bool { return isReplicated() || t.acknowledgesLocally() || !t.canProtectRecords() })
 	t.awaitedPosition = 0
-	if err == nil && !isReplicated() {
-		t.offline.unprotectedPosition = max(t.offline.unprotectedPosition, position)
+	switch {
+	case err != nil || isReplicated():
+		return err
+	case !t.acknowledgesLocally():
+		return t.newIsolationError()
 	}
-	return err
+	t.offline.unprotectedPosition = max(t.offline.unprotectedPosition, position)
+	return nil
 }
 
 // needsAcknowledgements reports whether only an acknowledgement or the deadline can end a waitForSecondSite.
 func (e *Engine) needsAcknowledgements() bool {
-	return !e.lacksSecondSite() && !e.acknowledgesLocally() && !e.isIsolated()
+	return !e.lacksSecondSite() && !e.acknowledgesLocally() && e.canProtectRecords()
 }
 
 // endOfflineMode waits until the loss of this site would lose no acknowledged change, and ends the mode.

@@ -6,7 +6,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// An outage of a peer starts with a silence of minOutageSilence, the peer's recovery or full disks, or offline mode at either site.
+// An outage of a peer starts with a silence of minOutageSilence, the peer's recovery, full disks or hold of this site's stream, or offline mode at either site.
 // It does not end when messages pass again, but when both sites have caught up, because a forwarded change waits for
 // both backlogs. Once it has lasted for core.OutageTimeout it is known, and a change that needs the peer fails without being sent.
 //
@@ -55,7 +55,7 @@ type peerOutage struct {
 }
 
 func (e *Engine) isServing(site core.SiteID) bool {
-	return e.isReachable(site) && !e.peers[site].heartbeat.GetRecovering() && !e.peers[site].heartbeat.GetDiskFull()
+	return e.isReachable(site) && !e.peers[site].heartbeat.GetRecovering() && !e.peers[site].heartbeat.GetDiskFull() && !e.isHeldBy(site)
 }
 
 // isDiskFull reports whether the latest import has just failed for lack of space.
@@ -184,6 +184,8 @@ func (e *Engine) newUnreachableError(site core.SiteID) error {
 		return core.NewOutageError(duration, "site %s is in offline mode until its backlog has drained", e.getSiteName(e.findOfflineEnd(site)))
 	case p.heartbeat.GetDiskFull():
 		return e.newDiskFullError(site)
+	case e.isHeldBy(site):
+		return e.newHoldError(site)
 	case p.heartbeat.GetRecovering():
 		return core.NewOutageError(duration, "site %s accepts no changes until it has recovered", name)
 	}
@@ -205,6 +207,9 @@ func (e *Engine) isIsolated() bool {
 func (e *Engine) newIsolationError() error {
 	duration := noDeadline
 	for site := range e.state.members.without(e.Site).all() {
+		if e.isReachable(site) && e.isHeldBy(site) {
+			return e.newHoldError(site)
+		}
 		duration = min(duration, e.getWaitedDuration(site))
 	}
 	return core.NewOutageError(duration, "no other site is reachable from site %s and caught up, so the change cannot be made durable", e.getSiteName(e.Site))

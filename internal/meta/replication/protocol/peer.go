@@ -31,6 +31,8 @@ type peer struct {
 	relay           core.SiteID // The first hop toward the peer; zero for the direct link.
 	actsAsMember    bool        // The peer has sent a change, or a heartbeat that lists it as a member.
 	forked          bool        // The peer has a different record at a position of the own stream.
+	isHeld          bool        // See tail_hold.go.
+	isTailRead      bool        // This site has ended the hold by reading the tail.
 	isForeign       bool        // Its latest heartbeat came from another namespace, so its messages are discarded.
 
 	pendingReport, coveredReport *pb.StabilityReport
@@ -100,19 +102,22 @@ func (e *Engine) sendHeartbeats() error {
 	}
 	e.heartbeatCount++
 	heartbeat := &pb.SiteHeartbeat{
-		Sequence:     e.heartbeatCount,
-		Leader:       e.Node,
-		Term:         e.Term,
-		Uptime:       int64(e.uptime),
-		Heads:        heads,
-		InboundLinks: e.listInboundLinks(),
-		MemberSites:  uint64(e.state.members),
-		FencedSites:  uint64(e.state.fenced),
-		Recovering:   e.state.recovering,
-		Offline:      e.state.offline,
-		DiskFull:     e.isDiskFull(),
-		Withholding:  e.state.withheldPosition != 0,
-		StreamIds:    e.state.streamIDs,
+		Sequence:      e.heartbeatCount,
+		Leader:        e.Node,
+		Term:          e.Term,
+		Uptime:        int64(e.uptime),
+		Heads:         heads,
+		InboundLinks:  e.listInboundLinks(),
+		MemberSites:   uint64(e.state.members),
+		FencedSites:   uint64(e.state.fenced),
+		Recovering:    e.state.recovering,
+		Offline:       e.state.offline,
+		DiskFull:      e.isDiskFull(),
+		Withholding:   e.state.withheldPosition != 0,
+		StreamIds:     e.state.streamIDs,
+		TailUnread:    e.hasUnreadTail(),
+		TailReadSites: uint64(e.selectPeers(func(p *peer) bool { return p.isTailRead })),
+		HeldSites:     uint64(e.getHeldSites()),
 
 		DeferredCopyDigest: e.readDeferredCopyDigest(e.Site),
 	}
@@ -189,7 +194,8 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	}
 	source, heartbeat := core.SiteID(envelope.GetSource()), envelope.GetHeartbeat()
 	p := &e.peers[source]
-	if p.incarnation != envelope.GetIncarnation() {
+	isNewLeader := p.incarnation != envelope.GetIncarnation()
+	if isNewLeader {
 		e.nextHeartbeat = 0 // A new leader can send no request before it has a heartbeat.
 		e.newLeaderSites = e.newLeaderSites.with(source)
 	}
@@ -197,6 +203,7 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	p.outage.stallDuration += e.measureStall(p, envelope)
 	p.actsAsMember = parseSiteSet(heartbeat.GetMemberSites()).contains(source)
 	p.incarnation, p.heartbeat, p.heartbeatTime = envelope.GetIncarnation(), heartbeat, e.uptime
+	e.updateHold(source, isNewLeader)
 	if link := p.findInboundLink(e.Site); link != nil {
 		p.contactTime, p.unansweredCount = e.uptime, 0
 		if link.GetIncarnation() == e.Incarnation {

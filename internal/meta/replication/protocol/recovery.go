@@ -168,7 +168,7 @@ func (t *task) recoverSite() error {
 }
 
 func (t *task) attemptRecovery() error {
-	t.queriedSites = t.getUnknownSites()
+	t.queriedSites, t.tail.position, t.tail.requestedPosition = t.getUnknownSites(), 0, 0
 	if t.recovery.requested {
 		if err := t.setRecovering(true); err != nil {
 			return err
@@ -194,11 +194,14 @@ func (t *task) attemptRecovery() error {
 	if err := t.checkUnknownSites(); err != nil {
 		return err
 	}
+	isTailAtPeer := t.hasPeerReadTail()
 	if err := t.recoverStreams(); err != nil {
 		return err
 	}
-	if err := t.recoverTail(); err != nil {
-		return err
+	if !isTailAtPeer {
+		if err := t.recoverTail(); err != nil {
+			return err
+		}
 	}
 	return t.finishRecovery()
 }

@@ -181,6 +181,7 @@ func (t *task) retireSite(retirement *pb.RetireSite) (outcome, error) {
 		return outcome{}, err
 	}
 	_, err := t.commitCommand(&pb.Command{Step: &pb.Command_Retire{Retire: retirement}})
+	t.tail.isRemovalDue = true
 	return outcome{result: &pb.MutationResult{}}, err
 }
 

@@ -19,6 +19,7 @@ type siteState struct {
 	// fences that are not committed yet.
 	members, retired, fenced siteSet
 	exclusions               namespace.ExclusionState
+	tailSites                siteSet // Those with a permit. See tail_hold.go.
 	recovering               bool
 	incomplete               bool // The site has no state, or part of a peer's. Implies recovering.
 	offline                  bool
@@ -83,12 +84,13 @@ func (e *Engine) loadState() error {
 	return e.Environment.View(func(view *namespace.View) error {
 		status, err := view.GetStatus()
 		exclusions, exclusionErr := view.GetExclusionState(e.Site)
-		if err := cmp.Or(err, exclusionErr); err != nil {
+		tailSites, tailErr := view.GetTailSites()
+		if err := cmp.Or(err, exclusionErr, tailErr); err != nil {
 			return err
 		}
 		fenced := e.state.fenced
 		e.state = newSiteState(status)
-		e.state.fenced, e.state.exclusions = e.state.fenced|fenced, exclusions
+		e.state.fenced, e.state.exclusions, e.state.tailSites = e.state.fenced|fenced, exclusions, siteSet(tailSites)
 		return nil
 	})
 }

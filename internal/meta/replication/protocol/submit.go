@@ -40,7 +40,7 @@ func isDurableSave(mutation *pb.Mutation) bool {
 }
 
 func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object) (*pb.MutationResult, error) {
-	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) && t.isIsolated() && !t.acknowledgesLocally() {
+	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) && !t.canProtectRecords() && !t.acknowledgesLocally() {
 		return nil, t.newIsolationError()
 	}
 	if mutation.GetLockLease() != 0 && t.isIsolated() {
@@ -107,7 +107,7 @@ func (t *task) waitUntilDurable(mutation *pb.Mutation) error {
 		return nil
 	}
 	err := t.waitForSecondSite(position)
-	if err == nil && mutation.GetFinishSnapshot() != nil && t.replicatedPrefix < position && !t.lacksSecondSite() {
+	if err == nil && mutation.GetFinishSnapshot() != nil && t.GetReplicatedPosition() < position && !t.lacksSecondSite() {
 		return core.Errorf(core.KindUnreachable, "site %s has entered offline mode, so the snapshot is not durable", t.getSiteName(t.Site))
 	}
 	return err

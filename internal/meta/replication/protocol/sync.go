@@ -29,7 +29,7 @@ func (e *Engine) Sync(timeout time.Duration, done func(unreachable []core.SiteID
 // CheckSynced fails if one of the sites for which Engine.Sync failed owns inode, an ancestor or a descendant.
 //
 // The exception is a site that owns only ancestors and is the only unreachable one. It can redirect the path by
-// a rename, but a second site had applied each that it acknowledged, and so has this one. CheckSynced returns its name.
+// a rename, but a second site or its tail had each that it acknowledged, and so has this one. CheckSynced returns its name.
 // A symbolic link counts as an ancestor of the paths that lead through it.
 func CheckSynced(ctx context.Context, view *namespace.View, inode core.InodeID, unsynced []core.SiteID, peers []*pb.PeerStatus) (unreachableSite string, err error) {
 	if len(unsynced) == 0 {

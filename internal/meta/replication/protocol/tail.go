@@ -2,17 +2,13 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/meta/namespace"
 )
 
-// In a cluster of two sites, the release of cluster version 4 acknowledges a change during the outage of its peer once the bucket
-// has the tail of its stream: the records that are not stable. This build writes no tail. But at version 4, whatever relies on
+// In a cluster of two sites, the bucket replaces a peer that has an outage. The other site writes the tail of its stream there:
+// the records that are not stable. Together with the peer's state, the tail has every acknowledged change. So whatever relies on
 // the peers for a site's acknowledged records also reads that site's tail: its retirement, its recovery, its restart, and a sync.
-// The raise to version 5 depends on the records of every tail, which is obsolete from then on.
 //
 // A retirement writes a fence and then lists the segments. The writer adds a segment, and then lists the fences before it
 // acknowledges anything. So either the retirement adopts a record, or its writer has not acknowledged it.
@@ -21,8 +17,6 @@ const (
 	tailSegmentPrefix = core.TailPrefix + "segment-"
 	tailFencePrefix   = core.TailPrefix + "fence-"
 	tailPageSize      = 1000
-	// tailRemovalInterval separates the attempts to delete segments.
-	tailRemovalInterval = 10 * time.Second
 )
 
 // TailStore is the bucket, with a key space for each site. Its methods do not block, and the caller of the Engine's methods later calls done.
@@ -33,10 +27,8 @@ type TailStore interface {
 	IsFounder(site core.SiteID) bool
 	// IsStateConfirmed reports whether ConfirmState has succeeded since all voters of this site last restarted.
 	IsStateConfirmed() bool
-	// PredatesVersion5 reports whether the cluster was created below cluster version 5.
-	PredatesVersion5() bool
-	// PutEmptyObject succeeds without a change if key exists.
-	PutEmptyObject(site core.SiteID, key string, done func(error))
+	// PutObject succeeds without a change if key exists.
+	PutObject(site core.SiteID, key string, data []byte, done func(error))
 	GetObjects(site core.SiteID, keys []string, done func([][]byte, error))
 	// ListObjects returns, in ascending order, up to limit keys that have prefix and follow afterKey.
 	ListObjects(site core.SiteID, prefix, afterKey string, limit int, done func([]string, error))
@@ -69,7 +61,7 @@ func (e *Engine) getTailFenceKey(site core.SiteID) string {
 }
 
 func (e *Engine) supportsTails() bool {
-	return e.TailStore != nil && len(e.state.sites) >= 2 && e.state.clusterVersion == core.ClusterVersion4 && e.TailStore.HasBucket()
+	return e.TailStore != nil && len(e.state.sites) >= 2 && e.state.clusterVersion >= core.ClusterVersion4 && e.TailStore.HasBucket()
 }
 
 // hasServed is false for a new site until it has recovered, which emits a record. Every member has applied its addition by then.
@@ -139,51 +131,4 @@ func (t *task) listTailSegments(site core.SiteID, after uint64) (keys []tailKey,
 func (e *Engine) hasRecord(stream core.SiteID, position uint64, hash []byte) bool {
 	actual, err := e.readHash(stream, position)
 	return core.GetKind(err) == core.KindCursorExpired || err == nil && string(actual) == string(hash)
-}
-
-// tailRemover deletes the segments of this site and of the retired ones, once per term, when every site has applied the raise to version 5.
-// It keeps the fences, because a retired site may run the release again at any time.
-type tailRemover struct{ isFinished bool }
-
-func (r *tailRemover) removeTails(t *task) error {
-	if err := t.waitUntil(func() bool {
-		return !r.isFinished && t.state.clusterVersion >= core.ClusterVersion5 && t.checkServing() == nil && t.TailStore.HasBucket() && t.TailStore.IsStateConfirmed()
-	}); err != nil {
-		return err
-	}
-	initial := t.state
-	for isStable := false; !isStable; {
-		if err := t.sleep(stabilityInterval); err != nil {
-			return err
-		}
-		status, err := namespace.ReadView(t.Environment.View, (*namespace.View).GetStatus)
-		if err != nil || t.isRecovering() {
-			return err
-		}
-		isStable = status.StableVector.Covers(initial.applied)
-	}
-	for site := range initial.retired.with(t.Site).all() {
-		if t.removeTail(site) != nil {
-			return t.sleep(tailRemovalInterval) // The volumes report the bucket's errors.
-		}
-	}
-	r.isFinished = true
-	return nil
-}
-
-func (t *task) removeTail(site core.SiteID) error {
-	if t.state.streamIDs[uint32(site)] == nil { // The listing would include the segments of other namespaces.
-		return nil
-	}
-	keys, err := t.listTailSegments(site, 0)
-	var names []string
-	for _, key := range keys {
-		names = append(names, key.String())
-	}
-	for batch := range slices.Chunk(names, tailPageSize) {
-		if err == nil {
-			err = t.awaitResult(func(done func(error)) { t.TailStore.DeleteObjects(site, batch, done) })
-		}
-	}
-	return err
 }

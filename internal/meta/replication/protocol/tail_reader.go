@@ -22,12 +22,6 @@ const (
 
 var errTailDetached = core.Errorf(core.KindCorrupt, "records in the bucket do not continue this site's state")
 
-// tailProgress is what this leader has read of the tails.
-type tailProgress struct {
-	hasDiscardedBranch bool                            // See recoverTail.
-	imports            [core.MaxSiteID + 1]*tailImport // The latest of each stream.
-}
-
 // tailImport outlasts the deadlines of its callers, so that a repeated retirement finishes a long tail.
 type tailImport struct {
 	isFinished bool
@@ -146,7 +140,7 @@ func (t *task) adoptTail(site core.SiteID) error {
 			return err
 		}
 	}
-	err := t.awaitResult(func(done func(error)) { t.TailStore.PutEmptyObject(site, t.getTailFenceKey(site), done) })
+	err := t.awaitResult(func(done func(error)) { t.TailStore.PutObject(site, t.getTailFenceKey(site), nil, done) })
 	if err == nil {
 		err = t.importTail(site)
 	}
@@ -159,12 +153,20 @@ func (t *task) recoverTail() error {
 		return nil
 	}
 	err := t.importTail(t.Site)
-	if source := t.chooseStateSource(); errors.Is(err, errTailDetached) && source != 0 && !t.tail.hasDiscardedBranch && t.peers[source].applied.Get(t.Site) < t.state.applied.Get(t.Site) {
+	source := t.chooseStateSource()
+	if errors.Is(err, errTailDetached) && source == 0 && t.isAnyPeerSilent() { // Its state may be the one that the tail continues.
+		return err
+	}
+	if errors.Is(err, errTailDetached) && source != 0 && !t.tail.hasDiscardedBranch && t.peers[source].applied.Get(t.Site) < t.state.applied.Get(t.Site) {
 		t.recovery.brokenChain, t.tail.hasDiscardedBranch = true, true
 		return err
 	}
 	t.tail.hasDiscardedBranch = false
 	return t.acceptDetachedTail(t.Site, err)
+}
+
+func (e *Engine) isAnyPeerSilent() bool {
+	return slices.ContainsFunc(slices.Collect(e.getActivePeers().all()), func(site core.SiteID) bool { return !e.hasHeartbeatWithin(site, linkTimeout) })
 }
 
 // compareOwnTail starts a recovery if the bucket has a record that this site lacks, and that no recovery has given up.
@@ -187,17 +189,4 @@ func (t *task) syncTails(unsynced siteSet) []core.SiteID {
 		}
 	}
 	return nil
-}
-
-// ImportTails applies the tails of the other sites. It must precede the raise to cluster version 5, when no server can extend one.
-func (e *Engine) ImportTails(done func(error)) {
-	e.startTask(e.uptime+core.RemoteTimeout, func(t *task) {
-		var err error
-		for site := range t.getActivePeers().all() {
-			if err == nil && t.mayHaveTail(site) && t.hasServed(site) {
-				err = t.acceptDetachedTail(site, t.importTail(site))
-			}
-		}
-		done(err)
-	})
 }

@@ -65,7 +65,7 @@ func (e *Engine) resumeTasks() {
 		progressed = false
 		needsAcknowledgements := e.needsAcknowledgements()
 		for _, t := range e.tasks {
-			isUnacknowledged := needsAcknowledgements && t.awaitedPosition > e.replicatedPrefix
+			isUnacknowledged := needsAcknowledgements && t.awaitedPosition > e.GetReplicatedPosition()
 			if e.uptime >= t.deadline || !isUnacknowledged && t.condition() {
 				t.resume()
 				progressed = true
