@@ -44,8 +44,15 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 	flags.IntVar(&options.FaultCount, "faults", 50, "`NUMBER` of faults")
 	flags.StringSliceVar(&options.Kinds, "kinds", nil, "inject only these `KINDS` of fault")
 	flags.Uint64Var(&options.Seed, "seed", 1, "`NUMBER` that determines the schedule")
+	// --quota checks limits and refusals. It is off because its 30 saves a second per mount take processors from the
+	// other checks. Turn it on after a change to totals, commits or failed saves. See journal/quotas.md.
 	flags.BoolVar(&options.HasQuota, "quota", false, "also save into directories that are at their quotas")
+	// --snapshots checks each snapshot as a causal cut. It is off because snapshots keep the versions whose deletion a plain
+	// run races with reads. Turn it on after a change to snapshots, replication or expiry. See journal/snapshots.md.
 	flags.BoolVar(&options.HasSnapshots, "snapshots", false, snapshotsFlagUsage)
+	// --archive checks files that only the bucket holds. It is off because an outage of the bucket then permits errors that a
+	// plain run forbids. Turn it on after a change to placement, deletion or the bucket's client. See journal/archive.md.
+	flags.BoolVar(&options.HasArchive, "archive", false, "declare the bucket multi_site, and leave some frames only there")
 	flags.BoolVar(&options.HasSlowVolumes, "slow-volumes", false, "let one volume of each site run for only a twentieth of the time")
 	flags.StringVar(&options.OldBinary, "upgrade-from", "", "create the cluster with this earlier release's `FILE`, and begin while the volumes migrate its frames")
 	oldFrameCount := flags.Uint16("old-frames", 100, "with --upgrade-from, the `NUMBER` of frames of 4 MiB that it saves through each mount")
@@ -159,6 +166,7 @@ Give every worker the same number of mount points. First apply this policy:
 ` + workload.Policy
 	command.Flags().Uint16Var(&workerCount, "workers", 1, "`NUMBER` of machines that record")
 	command.Flags().Float64Var(&load, "load", 1, loadFlagUsage)
+	// newBenchFaultsCommand says when to turn on these two.
 	command.Flags().BoolVar(&hasQuota, "quota", false, "also save into each worker's directory \"limited\", once it has a quota of "+config.Size(workload.ByteLimit).String())
 	command.Flags().BoolVar(&hasSnapshots, "snapshots", false, snapshotsFlagUsage)
 	command.Flags().Uint16Var(&burstRate, "burst-rate", 0, "also save this many new `FRAMES` of 8 KiB a minute on each mount")

@@ -64,7 +64,7 @@ func (c *checker) findPromiseOfSuccess(operation *Operation) Promise {
 		return PromiseCutOff
 	case outages.mustSucceedOffline(operation), c.hasFailedEarly(operation):
 		return PromiseAvailable
-	case isCutOff, outages.affectsTwoLocationsAtOnce():
+	case isCutOff, outages.affectsTwoLocationsAtOnce(), outages.affectsArchivedRead(operation):
 		return ""
 	case operation.Kind.isRead():
 		return PromiseNoDanglingName

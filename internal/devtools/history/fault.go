@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -23,6 +24,8 @@ type Fault struct {
 	OfflineTime time.Time `json:"offline,omitzero"`
 	// OfflineRequestTime is when that command was started. Without it, the mode may have begun at Start.
 	OfflineRequestTime time.Time `json:"offline_request,omitzero"`
+	// HoldsArchive means that the bucket in Locations is multi_site, so that reads of what only it holds may fail.
+	HoldsArchive bool `json:"holds_archive,omitempty"`
 	// VolumeSite is the site of a failed volume, which may have lost its cache.
 	VolumeSite string `json:"volume_site,omitempty"`
 	// ElectingSite is the site of a failed meta leader. See ElectionTimeout.
@@ -47,6 +50,15 @@ func (f Fault) validateTimes() error {
 }
 
 const bucketLocation = "bucket"
+
+// archivedPathSuffix ends the paths that a workload reads during faults, and that its policy places only in the bucket.
+const archivedPathSuffix = "/frames/0"
+
+// affectsArchivedRead reports whether operation reads a file whose only copy may have been unreachable.
+func (l outageList) affectsArchivedRead(operation *Operation) bool {
+	return (operation.Kind == KindRead || operation.Kind == KindReread) && strings.HasSuffix(operation.Path, archivedPathSuffix) &&
+		l.affectsLocation(bucketLocation, func(outage outage) bool { return outage.HoldsArchive })
+}
 
 func isSite(location string) bool { return location != bucketLocation }
 

@@ -59,6 +59,8 @@ type Report struct {
 	MaxOutageSaveWait time.Duration `json:"max_outage_save_wait_nanoseconds"`
 	// PeerBytes is what mounts read from each other since they last started. Check does not set it.
 	PeerBytes int64 `json:"peer_bytes,omitempty"`
+	// ArchivedFileCount is the number of files that only the bucket held at the end. Check does not set it.
+	ArchivedFileCount int64 `json:"archived_files,omitempty"`
 	// BoundReadCounts has the number of reads for which a promise excluded older versions.
 	BoundReadCounts map[Promise]int `json:"bound_read_counts"`
 	ViolationCounts map[Promise]int `json:"violation_counts"`
@@ -124,6 +126,9 @@ func (r *Report) WriteText(writer io.Writer) {
 	fmt.Fprintf(writer, "Longest wait during an outage: %v; in a write or close, or for the own site, %v\n", r.MaxOutageWait.Round(time.Millisecond), r.MaxOutageSaveWait.Round(time.Millisecond))
 	if r.PeerBytes > 0 {
 		fmt.Fprintf(writer, "Bytes read from other mounts: at least %d\n", r.PeerBytes)
+	}
+	if r.ArchivedFileCount > 0 {
+		fmt.Fprintf(writer, "Files that only the bucket held at the end: %d\n", r.ArchivedFileCount)
 	}
 	printedCounts := map[Promise]int{}
 	for _, violation := range r.Violations {

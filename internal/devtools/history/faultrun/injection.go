@@ -80,6 +80,7 @@ func selectSiteLink(_ context.Context, i *injection) error {
 
 func selectBucket(_ context.Context, i *injection) error {
 	i.selectLocation(config.BucketName)
+	i.record.HoldsArchive = i.options.HasArchive
 	return nil
 }
 

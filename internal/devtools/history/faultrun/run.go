@@ -41,6 +41,7 @@ type Options struct {
 	Load         float64  // See workload.Options.
 	HasQuota     bool     // Gives each client's limited directory its quota.
 	HasSnapshots bool     // See workload.Options.
+	HasArchive   bool     // Declares the bucket multi_site, so that it holds the only copy of some frames.
 	// HasSlowVolumes keeps one volume of each site slow.
 	HasSlowVolumes bool
 	// OldBinary, if set, is an earlier release that creates the cluster and saves OldFrameCount frames
@@ -112,7 +113,10 @@ func (r *run) runAndCheck(ctx context.Context, injectFaults func(context.Context
 	defer r.endpoint.Close()
 	// An interrupted fault may have left a mount paused, on which its client would wait.
 	err = errors.Join(injectFaults(ctx), cluster.Resume(context.WithoutCancel(ctx), devcluster.AllProcesses), r.clients.stopClients(r.sites...))
-	var peerBytes int64
+	var peerBytes, archivedCount int64
+	if err == nil && r.options.HasArchive {
+		archivedCount, err = r.countArchivedFiles(ctx)
+	}
 	if err == nil {
 		peerBytes, err = r.sumPeerBytes(ctx)
 		err = errors.Join(err, r.auditSites(ctx), r.checkCopies(ctx, false))
@@ -126,7 +130,7 @@ func (r *run) runAndCheck(ctx context.Context, injectFaults func(context.Context
 		return nil, errors.Join(err, readErr)
 	}
 	report := history.Check(histories, r.faults, 0)
-	report.PeerBytes, r.histories = peerBytes, histories
+	report.PeerBytes, report.ArchivedFileCount, r.histories = peerBytes, archivedCount, histories
 	return report, err
 }
 
@@ -160,7 +164,11 @@ func (r *run) applyPolicy(ctx context.Context, policy string) error {
 }
 
 func (r *run) injectFaults(ctx context.Context) error {
-	if err := errors.Join(r.waitForClusterVersion(ctx), r.applyPolicy(ctx, workload.Policy)); err != nil {
+	applyPolicy := r.applyPolicy
+	if r.options.HasArchive {
+		applyPolicy = r.declareMultiSiteBucket
+	}
+	if err := errors.Join(r.waitForClusterVersion(ctx), applyPolicy(ctx, workload.Policy)); err != nil {
 		return err
 	}
 	err, schedule := r.startClients(ctx), newSchedule(r.options)
