@@ -82,8 +82,19 @@ While no quota exists it now passes at most one in 5 ms.
 The leader sees every change but no read, and volumes see bytes but no user. So clients count, and report with the lease renewals that they send anyway: at most 16 sources each,
 and nothing while idle. The leader keeps only the latest report of each lease, and ranks them when asked.
 
-## A fair share of a link: not built
+## A fair share of a link
 
-The pacer sees only a chunk's ID and class. Sixteen bits of the ID could name the show on every path with no change of messages, but an ID is the permission
-to read its chunk, and would be easier to guess. A field is the right way. It must also order the queues ahead of the pacer (`saveMemory`, `stripeWindow`, the upload shares and the fetcher's memory),
-or a burst fills those first.
+`BenchmarkLinkShare` moves eight frames of one show while 64 of another fill a link of 200 Mbit/s. An equal share takes 9.0 s. One run each, on four cores of a busy machine:
+
+| Queues | Whole saves | Stripes | Reads | Pre-sync |
+| --- | --- | --- | --- | --- |
+| By class, then by arrival | 38.0 s | 36.7 s | 37.3 s | 38.1 s |
+| Also by show: the pacer, every memory budget ahead of it, and placement's queue | 9.3 s | 10.9 s | 19.2 s | 12.4 s |
+| And a second window in each pool of connections, split between the shows | | | 12.8 s | |
+
+Before, the second show finished with the burst, also with its priority for light writers. Fair admission to a pool's window was not enough for reads: the burst's pieces
+wait longest at the sender, so they came to hold nearly all of it. The other queues were changed together, so their gains were not measured apart.
+
+The show travels in the chunk's ID. A field was the first plan, since an ID is the permission to read its chunk, but it needs a change to every request, both
+stream formats and the stored chunk. The ID keeps 76 random bits: with the 170 chunks that share a time prefix at the peak, a guess succeeds once in 2^68 requests.
+Eight of the 20 bits are a marker. Without it, each chunk of an earlier release would be a show of its own, and a burst of those would take the whole link.

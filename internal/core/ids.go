@@ -56,7 +56,7 @@ type PlacementGroup [2]byte
 // placementGroupOffset is where the random bits of a ChunkID start.
 const placementGroupOffset = 4
 
-// GetGroup returns the first 16 random bits of id. The other 80 keep it unguessable.
+// GetGroup returns the first 16 random bits of id. The other 80, or 60 with a Show, keep it unguessable.
 func (id ChunkID) GetGroup() PlacementGroup { return PlacementGroup(id[placementGroupOffset:]) }
 
 // NewChunkIDInGroup is NewChunkID for a given group.

@@ -46,6 +46,7 @@ type chunkStore struct {
 	// pushOrder follows observed. pushedSites is the core.LocationSet of all the orders that uploads have used.
 	pushOrder   atomic.Pointer[pb.PushOrder]
 	pushedSites atomic.Uint64
+	show        atomic.Uint32 // The core.Show of observed.
 }
 
 func newChunkStore(client *Client, targetReader func(context.Context) (*observation, error)) *chunkStore {
@@ -63,6 +64,7 @@ func (s *chunkStore) refreshObservation(ctx context.Context) (*observation, erro
 	}
 	s.observed, s.observedPolicy = observed, currentPolicy
 	s.allowed.Store(uint64(observed.objective.Allowed))
+	s.show.Store(uint32(core.GetShow(observed.path)))
 	s.pushOrder.Store(s.client.planPush(observed, currentPolicy))
 	return observed, s.client.checkResidency(s.getAllowed(), observed.path)
 }
@@ -96,6 +98,8 @@ func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk
 	defer s.markIntact(chunk) // No commit names the chunk of a failed upload.
 	clone := s.cloneRecentChunk(ctx, target, chunk.GetChecksum(), data.Data)
 	if clone == nil {
+		id := core.ChunkID(chunk.GetId()).WithShow(core.Show(s.show.Load()))
+		chunk.Id = id[:]
 		return s.uploadChunk(ctx, target, chunk, data, onProgress)
 	}
 	chunk.Id = clone.GetId()

@@ -197,6 +197,7 @@ func (u *Uploader) storeChunk(ctx context.Context, file LocalFile, target conten
 		}
 		store := newChunkStore(u.client, nil)
 		store.loadSource = u.source
+		store.show.Store(uint32(core.GetShow(file.Path)))
 		store.recordWrite(len(data))
 		locations, err := store.SaveChunk(ctx, target, chunk, core.Blocks{Data: data, Buffer: memory}, onProgress)
 		if err == nil {

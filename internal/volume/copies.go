@@ -244,7 +244,14 @@ func (s *server) ReplicateChunk(ctx context.Context, request *pb.ReplicateChunkR
 }
 
 func (s *server) replicateChunk(ctx context.Context, source chunkRange, target core.Location) error {
-	if err := s.replicateMemory.Acquire(ctx, source.class, source.length); err != nil {
+	if target == core.LocationBucket {
+		release, err := s.bucketSlots.uploads.acquireSlot(ctx, source.class, source.chunk)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	if err := s.replicateMemory.AcquireForChunk(ctx, source.class, source.getID(), source.length); err != nil {
 		return err
 	}
 	defer s.replicateMemory.Release(source.length)

@@ -178,7 +178,7 @@ func (n *network) readFromPeer(ctx context.Context, r route, piece chunkRange) (
 	if piece.class != classDemand || piece.length == 0 || r.peer.Node.Site == n.node.Site {
 		client, release = r.peer.Bulk.Acquire(piece.length)
 	} else {
-		client, release, err = r.peer.Bulk.AcquireInOrder(ctx, piece.length, getMeanBacklog)
+		client, release, err = r.peer.Bulk.AcquireInOrder(ctx, piece.getID(), piece.length, getMeanBacklog)
 		if err != nil {
 			return core.Blocks{}, err
 		}

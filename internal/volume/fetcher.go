@@ -7,9 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 	"github.com/tallowmere/shotfs/internal/storage/diskcache"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -139,7 +138,7 @@ type fetcher struct {
 	disk         *disk
 	getPieceSize func() int
 	download     func(context.Context, *fetch) (core.Blocks, error)
-	memory       [fetchKindCount]*semaphore.Weighted
+	memory       [fetchKindCount]*pacer.Budget
 	goroutines   sync.WaitGroup
 
 	mutex        sync.Mutex
@@ -150,7 +149,7 @@ type fetcher struct {
 func newFetcher(d *disk, memoryLimit int64, getPieceSize func() int, download func(context.Context, *fetch) (core.Blocks, error)) *fetcher {
 	f := &fetcher{disk: d, getPieceSize: getPieceSize, download: download, fetchesByKey: map[fetchKey][]*fetch{}}
 	for kind := range f.memory {
-		f.memory[kind] = semaphore.NewWeighted(memoryLimit)
+		f.memory[kind] = pacer.NewBudget(int(memoryLimit))
 	}
 	return f
 }
@@ -170,12 +169,12 @@ func (f *fetcher) startFetches(ctx context.Context, r chunkRange) ([]*fetch, err
 				fetches = append(fetches, f.startFetch(piece))
 			}
 			f.mutex.Unlock()
-			memory.Release(reservedBytes - byteCount)
+			memory.Release(int(reservedBytes - byteCount))
 			return fetches, ctx.Err()
 		}
 		f.mutex.Unlock()
-		memory.Release(reservedBytes)
-		if err := memory.Acquire(ctx, byteCount); err != nil {
+		memory.Release(int(reservedBytes))
+		if err := memory.AcquireForChunk(ctx, classDemand, r.getID(), int(byteCount)); err != nil {
 			return nil, err
 		}
 		reservedBytes = byteCount
@@ -219,7 +218,7 @@ func (f *fetcher) startFetch(piece chunkRange) *fetch {
 	started.userCount.Add(1)
 	f.goroutines.Go(func() {
 		defer started.endUse()
-		defer f.memory[piece.getFetchKind()].Release(int64(piece.length))
+		defer f.memory[piece.getFetchKind()].Release(piece.length)
 		f.runFetch(started)
 	})
 	return started

@@ -44,7 +44,7 @@ func (s fragmentService) ReserveMemory(ctx context.Context, caller transport.Ide
 	if caller.Role == config.RoleVolume {
 		memory = s.getNodeStoreMemory(header.GetIsPresync())
 	}
-	_, releaseShare, err := s.senders.uploadShares.acquireShare(ctx, caller.Name, certificateShareSize, byteCount)
+	_, releaseShare, err := s.senders.uploadShares.acquireShare(ctx, caller.Name, certificateShareSize, core.ChunkID{}, byteCount)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -45,16 +45,16 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 		return s.reportQueueProgress(candidates, startTime, func() error { return stream.Send(&pb.SaveChunkResponse{Queued: true}) })
 	}
 	stopReports := reportQueue()
-	progress, releaseShare, err := s.senders.uploadShares.reserveBytes(ctx, int64(chunk.GetLength()))
+	progress, releaseShare, err := s.senders.uploadShares.reserveBytes(ctx, core.ChunkID(chunk.GetId()), int64(chunk.GetLength()))
 	if err == nil {
 		defer releaseShare()
-		err = s.saveMemory.Acquire(ctx, int64(chunk.GetLength()))
+		err = s.saveMemory.AcquireForChunk(ctx, classDemand, core.ChunkID(chunk.GetId()), int(chunk.GetLength()))
 	}
 	stopReports()
 	if err != nil {
 		return err
 	}
-	defer s.saveMemory.Release(int64(chunk.GetLength()))
+	defer s.saveMemory.Release(int(chunk.GetLength()))
 	releaseSlot := s.senders.acquireSlot(ctx, getCallerAddress(ctx), int(chunk.GetLength()))
 	defer releaseSlot()
 	if err := stream.Send(&pb.SaveChunkResponse{}); err != nil {

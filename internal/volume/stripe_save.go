@@ -144,12 +144,13 @@ func (s *stripeSave) enterWindow(ctx context.Context, isBulk bool) (leave func()
 		}
 	}
 	// However many saves a connection announces, only its share of them is ahead of another's.
-	_, releaseShare, err := s.senders.uploadShares.acquireShare(ctx, getCallerAddress(ctx), connectionShareSize, int64(s.length))
+	id := core.ChunkID(s.header.GetChunk().GetId())
+	_, releaseShare, err := s.senders.uploadShares.acquireShare(ctx, getCallerAddress(ctx), connectionShareSize, id, int64(s.length))
 	if err != nil {
 		return nil, err
 	}
 	defer releaseShare()
-	return func() { s.stripeWindow.Release(s.length) }, s.stripeWindow.Acquire(ctx, class, s.length)
+	return func() { s.stripeWindow.Release(s.length) }, s.stripeWindow.AcquireForChunk(ctx, class, id, s.length)
 }
 
 // getPacedDuration returns the time on the link that the chunk's grant covers.

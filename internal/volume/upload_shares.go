@@ -5,9 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
@@ -22,7 +21,7 @@ const (
 var errUploadIdle = core.Errorf(core.KindUnavailable, "the connection sent no chunk data for %v", uploadIdleTimeout)
 
 type uploadShare struct {
-	memory         *semaphore.Weighted
+	memory         *pacer.Budget
 	progress       core.Progress
 	referenceCount int // Guarded by uploadShares.mutex.
 }
@@ -35,12 +34,12 @@ type uploadShares struct {
 
 // reserveBytes takes byteCount from the shares of the caller's connection and certificate, until release
 // is first called. It returns the progress of the connection's uploads.
-func (s *uploadShares) reserveBytes(ctx context.Context, byteCount int64) (progress *core.Progress, release func(), err error) {
-	connection, releaseConnection, err := s.acquireShare(ctx, getCallerAddress(ctx), connectionShareSize, byteCount)
+func (s *uploadShares) reserveBytes(ctx context.Context, id core.ChunkID, byteCount int64) (progress *core.Progress, release func(), err error) {
+	connection, releaseConnection, err := s.acquireShare(ctx, getCallerAddress(ctx), connectionShareSize, id, byteCount)
 	if err != nil {
 		return nil, nil, err
 	}
-	_, releaseCertificate, err := s.acquireShare(ctx, transport.GetPeerIdentity(ctx).Name, certificateShareSize, byteCount)
+	_, releaseCertificate, err := s.acquireShare(ctx, transport.GetPeerIdentity(ctx).Name, certificateShareSize, id, byteCount)
 	if err != nil {
 		releaseConnection()
 		return nil, nil, err
@@ -51,14 +50,14 @@ func (s *uploadShares) reserveBytes(ctx context.Context, byteCount int64) (progr
 	}), nil
 }
 
-func (s *uploadShares) acquireShare(ctx context.Context, key any, size, byteCount int64) (share *uploadShare, release func(), err error) {
+func (s *uploadShares) acquireShare(ctx context.Context, key any, size int64, id core.ChunkID, byteCount int64) (share *uploadShare, release func(), err error) {
 	share = s.addReferences(key, size, 1)
-	if err := share.memory.Acquire(ctx, byteCount); err != nil {
+	if err := share.memory.AcquireForChunk(ctx, classDemand, id, int(byteCount)); err != nil {
 		s.addReferences(key, size, -1)
 		return nil, nil, err
 	}
 	return share, func() {
-		share.memory.Release(byteCount)
+		share.memory.Release(int(byteCount))
 		s.addReferences(key, size, -1)
 	}, nil
 }
@@ -70,7 +69,7 @@ func (s *uploadShares) addReferences(key any, size int64, count int) *uploadShar
 		s.shareByKey = map[any]*uploadShare{}
 	}
 	if s.shareByKey[key] == nil {
-		s.shareByKey[key] = &uploadShare{memory: semaphore.NewWeighted(size)}
+		s.shareByKey[key] = &uploadShare{memory: pacer.NewBudget(int(size))}
 	}
 	share := s.shareByKey[key]
 	share.referenceCount += count

@@ -52,8 +52,10 @@ type server struct {
 	mirrors     *semaphore.Weighted
 	cloneMemory *semaphore.Weighted
 
-	saveMemory, siteStoreMemory, nodeStoreMemory, stragglerMemory, rebuildMemory *semaphore.Weighted
+	siteStoreMemory, nodeStoreMemory, stragglerMemory, rebuildMemory *semaphore.Weighted
 
+	bucketSlots       bucketSlots
+	saveMemory        *pacer.Budget
 	replicateMemory   *pacer.Budget
 	stripeWindow      *pacer.Budget       // See computeStripeWindow.
 	lightStripeWindow *semaphore.Weighted // Lets a few saves that are not bulk pass a full stripeWindow.
@@ -102,7 +104,8 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		meta:              meta,
 		tracker:           tracker.New(),
 		mirrors:           semaphore.NewWeighted(maxConcurrentMirrors),
-		saveMemory:        semaphore.NewWeighted(2 * linkMemory),
+		bucketSlots:       newBucketSlots(),
+		saveMemory:        pacer.NewBudget(int(2 * linkMemory)),
 		cloneMemory:       semaphore.NewWeighted(cloneMemoryLimit),
 		siteStoreMemory:   semaphore.NewWeighted(siteStoreMemoryLimit),
 		nodeStoreMemory:   semaphore.NewWeighted(nodeStoreMemoryLimit),

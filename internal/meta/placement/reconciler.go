@@ -148,7 +148,7 @@ func (r *reconciler) planWork(f *file) work {
 }
 
 func newQueueEntry(f *file, failureCount uint32) queueEntry {
-	return queueEntry{inode: core.InodeID(f.inode.GetId()), directory: f.getTaskDirectory(), failureCount: failureCount}
+	return queueEntry{inode: core.InodeID(f.inode.GetId()), directory: f.getTaskDirectory(), show: core.GetShow(f.path), failureCount: failureCount}
 }
 
 // offerFile arranges for whatever f needs, now and when it has aged. It never
@@ -214,19 +214,17 @@ func getRetrySecond(failureCount uint32) int64 {
 // dispatchQueue starts the files of one class in order, as the class's transfer window allows.
 func (r *reconciler) dispatchQueue(ctx context.Context, class workClass) error {
 	window := semaphore.NewWeighted(int64(r.transferWindow))
-	var entries []queueEntry
 	var err error
 	for err == nil && r.waitForCatchUp(ctx) == nil && ctx.Err() == nil {
-		if len(entries) == 0 {
-			entries = r.queues[class].takeEntries(ctx)
-		}
-		entries, err = r.startEntries(ctx, class, entries, window)
+		var remaining []queueEntry
+		remaining, err = r.startEntries(ctx, class, r.queues[class].takeEntries(ctx), window)
+		r.queues[class].returnEntries(remaining)
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
 // startEntries reads entries from one snapshot, and returns those that waited too long for
-// the window to be started from it: their versions may have been superseded.
+// the window to be started from it: their versions may have been superseded. It also stops at another show's turn.
 func (r *reconciler) startEntries(ctx context.Context, class workClass, entries []queueEntry, window *semaphore.Weighted) ([]queueEntry, error) {
 	ids := make([]core.InodeID, len(entries))
 	for index, entry := range entries {
@@ -256,6 +254,7 @@ func (r *reconciler) startEntries(ctx context.Context, class workClass, entries 
 				return entries[index:], nil
 			}
 		}
+		isTurnOver := queue.startEntry(entry, max(weight, int64(w.countBytes())))
 		r.group.Go(func() {
 			additions, err := r.executor.transferChunks(ctx, w)
 			if len(additions) == 0 && len(w.drops) > 0 {
@@ -267,6 +266,9 @@ func (r *reconciler) startEntries(ctx context.Context, class workClass, entries 
 			r.recordOutcome(f, entry.failureCount, cmp.Or(r.executor.commitWork(ctx, w, additions), err, w.blocker))
 			queue.finishEntry(entry.inode)
 		})
+		if isTurnOver {
+			return entries[index+1:], err
+		}
 	}
 	return entries[len(files):], err
 }

@@ -92,6 +92,7 @@ func (s server) LocateFile(ctx context.Context, request *pb.LocateFileRequest) (
 		VersionNumber: f.current.GetNumber(), Size: f.current.GetSize(), Origin: f.current.GetOrigin(), Owner: f.inode.GetOwnerSite(),
 		Rules: ruleNames, PlaceOn: uint64(f.objective.PlaceOn), Allowed: uint64(f.objective.Allowed & (topology.existing | inlineSet)),
 		Problem: r.problems.getReason(f.inode.GetId()), BytesByLocation: map[uint32]uint64{},
+		LacksMultiSite: f.objective.IsBucketOnly() && !topology.isBucketMultiSite,
 	}
 	if f.current != nil {
 		response.Instances = uint64(core.GetInstances(f.current) & (topology.existing | inlineSet))

@@ -2,6 +2,7 @@
 package pacer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -40,7 +41,7 @@ var weightByClass = [...]float64{
 }
 
 // Pacer admits transfers to one direction of one link, by start-time fair queueing
-// between classes and in arrival order within a class. It is safe for concurrent use.
+// between classes and between the shows of a class, and in arrival order within a show. It is safe for concurrent use.
 type Pacer struct {
 	getBandwidth func() float64
 
@@ -57,13 +58,17 @@ type fairQueue struct {
 }
 
 type classQueue struct {
-	waiters     []*waiter
-	virtualTime float64 // The start tag of the first waiter.
+	waiters     []*waiter // Ordered by showTime.
+	virtualTime float64   // The start tag of the first waiter.
+	// The shows of the class have a virtual time of their own, in bytes.
+	showTime         int64
+	finishTimeByShow map[core.Show]int64
 }
 
 type waiter struct {
 	chunkID   core.ChunkID
 	byteCount int
+	showTime  int64 // Its start tag among the shows.
 	granted   chan struct{}
 }
 
@@ -153,7 +158,16 @@ func (p *fairQueue) removeWaiters(firstClass pb.TrafficClass, condition func(*wa
 func (p *fairQueue) enqueueWaiter(class pb.TrafficClass, w *waiter) {
 	queue := &p.classes[class]
 	queue.virtualTime = max(queue.virtualTime, p.virtualTime) // An idle class earns no credit.
-	queue.waiters = append(queue.waiters, w)
+	if queue.finishTimeByShow == nil {
+		queue.finishTimeByShow = map[core.Show]int64{}
+	} else if len(queue.waiters) == 0 { // No show owes for the bytes that it sent while no other was waiting.
+		clear(queue.finishTimeByShow)
+	}
+	show := w.chunkID.GetShow()
+	w.showTime = max(queue.finishTimeByShow[show], queue.showTime)
+	queue.finishTimeByShow[show] = w.showTime + int64(w.byteCount+grantOverhead)
+	index, _ := slices.BinarySearchFunc(queue.waiters, w.showTime+1, func(other *waiter, target int64) int { return cmp.Compare(other.showTime, target) })
+	queue.waiters = slices.Insert(queue.waiters, index, w)
 }
 
 // selectQueue returns the backlogged class with the earliest start tag, or nil.
@@ -168,7 +182,7 @@ func (p *fairQueue) selectQueue() (selected *classQueue, weight float64) {
 
 func (p *fairQueue) grantFirstWaiter(queue *classQueue, weight float64) (cost float64) {
 	w := queue.waiters[0]
-	queue.waiters = queue.waiters[1:]
+	queue.waiters, queue.showTime = queue.waiters[1:], w.showTime
 	cost = float64(w.byteCount + grantOverhead)
 	p.virtualTime = queue.virtualTime
 	queue.virtualTime += cost / weight

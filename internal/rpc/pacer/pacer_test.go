@@ -65,6 +65,27 @@ func TestBackloggedClassesShareTheLinkByWeight(t *testing.T) {
 	})
 }
 
+func TestBackloggedShowsShareTheirClassEqually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newTestPacer()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		go saturateLink(ctx, pacer, classDemand)
+		time.Sleep(30 * time.Second) // The second show earns nothing while it is idle.
+		var grantedBytes atomic.Int64
+		var senders sync.WaitGroup
+		for range 8 {
+			senders.Go(func() {
+				for pacer.Acquire(ctx, classDemand, core.NewChunkID().WithShow(1), testPieceSize/4) == nil {
+					grantedBytes.Add(testPieceSize / 4)
+				}
+			})
+		}
+		senders.Wait()
+		require.InEpsilon(t, 30*testBandwidth*BulkShare/2, grantedBytes.Load(), 0.02)
+	})
+}
+
 func TestDemandAndPromotedWaitersOvertakeABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer, id := newTestPacer(), core.NewChunkID()

@@ -14,9 +14,11 @@ func (c *Client) SupportsClones() bool { return c.clusterVersion.Load() >= core.
 // where whole copies share their bytes on disk. Fragments share none, so the clones of a stripe spread over all groups.
 func (c *Client) NewClone(source *pb.Chunk) *pb.Chunk {
 	id := core.NewChunkID()
-	if sourceID, err := core.ParseChunkID(source.GetId()); err == nil && !c.GetExpectedLayout(source).IsCoded() {
+	sourceID, err := core.ParseChunkID(source.GetId())
+	if err == nil && !c.GetExpectedLayout(source).IsCoded() {
 		id = core.NewChunkIDInGroup(sourceID.GetGroup())
 	}
+	id = id.WithShow(sourceID.GetShow())
 	return &pb.Chunk{Id: id[:], Length: source.GetLength(), Checksum: source.GetChecksum(), New: true}
 }
 

@@ -176,5 +176,6 @@ func DescribeChunk(chunk *pb.Chunk, locations core.LocationSet) *pb.Chunk {
 		Locations:        uint64(locations),
 		Generation:       chunk.GetGeneration(),
 		BucketGeneration: chunk.GetBucketGeneration(),
+		Archived:         chunk.GetArchived(),
 	}
 }

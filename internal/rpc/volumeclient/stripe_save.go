@@ -43,7 +43,7 @@ func (c *Client) canSendStripe(request SaveRequest) bool {
 // sendCount if that sends data.
 func (c *Client) saveStripe(ctx context.Context, request SaveRequest, isBulk bool, sendCount *atomic.Int64) (core.LocationSet, error) {
 	startTime := time.Now()
-	id := c.directory.NewPlacer(c.directory.IsInactive).DrawChunkID(c.GetSiteLayout())
+	id := c.directory.NewPlacer(c.directory.IsInactive).DrawChunkID(c.GetSiteLayout()).WithShow(core.ChunkID(request.Chunk.GetId()).GetShow())
 	request.Chunk.Id = id[:]
 	header := request.encodeHeader()
 	volumes := c.rankForSaving(id[:])

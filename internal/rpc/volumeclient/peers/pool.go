@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -34,13 +36,19 @@ type Pool struct {
 	endpoint  *transport.Endpoint
 	node      config.Node
 	fallback  pb.VolumeClient
-	backlog   atomic.Int64        // The bytes of the transfers that AcquireInOrder has queued or admitted.
-	queueHead *semaphore.Weighted // Held by the transfer that is admitted next.
+	backlog   atomic.Int64  // The bytes of the transfers that AcquireInOrder has queued or admitted.
+	queueHead *pacer.Budget // Held by the transfer that is admitted next.
 
 	mutex       sync.Mutex
 	connections []*pooledConnection
 	window      *semaphore.Weighted // One ConnectionWindow for each of connections. Nil without any.
 	isPriming   bool
+	shows       map[core.Show]*showBacklog // Those with a transfer in backlog.
+}
+
+type showBacklog struct {
+	transferCount int
+	reservedBytes int64 // Of the transfers that were admitted beside the window.
 }
 
 type pooledConnection struct {
@@ -50,7 +58,7 @@ type pooledConnection struct {
 }
 
 func newPool(endpoint *transport.Endpoint, node config.Node, fallback pb.VolumeClient) *Pool {
-	return &Pool{endpoint: endpoint, node: node, fallback: fallback, queueHead: semaphore.NewWeighted(1)}
+	return &Pool{endpoint: endpoint, node: node, fallback: fallback, queueHead: pacer.NewBudget(1), shows: map[core.Show]*showBacklog{}}
 }
 
 // Warm grows the pool towards connectionCount and connects the idle connections, so that no transfer waits
@@ -122,17 +130,22 @@ func (p *Pool) Acquire(byteCount int) (client pb.VolumeClient, release func()) {
 	}
 }
 
-// AcquireInOrder is Acquire that first waits, in arrival order, until the transfers that it has admitted
+// AcquireInOrder is Acquire that first waits, in arrival order within the show of chunkID, until the transfers that it has admitted
 // fit in the connections' windows. Choosing that late gives a slow connection fewer transfers, instead
 // of an equal share of a long queue. byteCount must not exceed ConnectionWindow.
 //
 // getMeanBacklog returns the mean of the unfinished bytes of the pools that share the link. A pool with
 // more admits more in proportion. It would otherwise finish a shot alone, below the link's rate.
-func (p *Pool) AcquireInOrder(ctx context.Context, byteCount int, getMeanBacklog func() int64) (client pb.VolumeClient, release func(), err error) {
+func (p *Pool) AcquireInOrder(ctx context.Context, chunkID core.ChunkID, byteCount int, getMeanBacklog func() int64) (client pb.VolumeClient, release func(), err error) {
 	p.backlog.Add(int64(byteCount))
-	releaseWindow, err := p.acquireWindow(ctx, int64(byteCount), getMeanBacklog)
+	isReserved, leaveShow := p.enterShow(chunkID.GetShow(), int64(byteCount))
+	releaseWindow := func() {}
+	if !isReserved {
+		releaseWindow, err = p.acquireWindow(ctx, chunkID, int64(byteCount), getMeanBacklog)
+	}
 	if err != nil {
 		p.backlog.Add(-int64(byteCount))
+		leaveShow()
 		return nil, nil, err
 	}
 	client, releaseConnection := p.Acquire(byteCount)
@@ -140,17 +153,43 @@ func (p *Pool) AcquireInOrder(ctx context.Context, byteCount int, getMeanBacklog
 		releaseConnection()
 		p.backlog.Add(-int64(byteCount))
 		releaseWindow()
+		leaveShow()
 	}, nil
 }
 
-func (p *Pool) acquireWindow(ctx context.Context, byteCount int64, getMeanBacklog func() int64) (release func(), err error) {
+// enterShow counts a transfer until leave is called. While several shows have some, they split a second window
+// equally. The first alone would fill with the transfers of a burst, which wait longest at the sender's pacer.
+func (p *Pool) enterShow(show core.Show, byteCount int64) (isReserved bool, leave func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	backlog := p.shows[show]
+	if backlog == nil {
+		backlog = &showBacklog{}
+		p.shows[show] = backlog
+	}
+	if isReserved = len(p.shows) > 1 && backlog.reservedBytes < int64(len(p.connections)*ConnectionWindow/len(p.shows)); !isReserved {
+		byteCount = 0
+	}
+	backlog.transferCount++
+	backlog.reservedBytes += byteCount
+	return isReserved, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		backlog.reservedBytes -= byteCount
+		if backlog.transferCount--; backlog.transferCount == 0 {
+			delete(p.shows, show)
+		}
+	}
+}
+
+func (p *Pool) acquireWindow(ctx context.Context, chunkID core.ChunkID, byteCount int64, getMeanBacklog func() int64) (release func(), err error) {
 	p.mutex.Lock()
 	window, windowSize := p.window, int64(len(p.connections))*ConnectionWindow
 	p.mutex.Unlock()
 	if window == nil {
 		return func() {}, nil
 	}
-	if err := p.queueHead.Acquire(ctx, 1); err != nil {
+	if err := p.queueHead.AcquireForChunk(ctx, pb.TrafficClass_TRAFFIC_CLASS_DEMAND, chunkID, 1); err != nil {
 		return nil, err
 	}
 	defer p.queueHead.Release(1)

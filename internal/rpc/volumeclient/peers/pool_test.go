@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/transport/transporttest"
 )
 
@@ -28,7 +29,7 @@ func TestPoolAdmitsOneWindowInOrderAndBorrowsFromIdlePools(t *testing.T) {
 		admissions := make(chan admission, transferCount)
 		for index := range transferCount {
 			go func() {
-				if _, release, err := pool.AcquireInOrder(t.Context(), ConnectionWindow, getMeanBacklog); err == nil {
+				if _, release, err := pool.AcquireInOrder(t.Context(), core.ChunkID{}, ConnectionWindow, getMeanBacklog); err == nil {
 					admissions <- admission{index, release}
 				}
 			}()
@@ -37,7 +38,7 @@ func TestPoolAdmitsOneWindowInOrderAndBorrowsFromIdlePools(t *testing.T) {
 		require.Len(t, admissions, connectionCount)
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
-		_, _, err := pool.AcquireInOrder(canceled, 1, getMeanBacklog)
+		_, _, err := pool.AcquireInOrder(canceled, core.ChunkID{}, 1, getMeanBacklog)
 		require.ErrorIs(t, err, context.Canceled)
 
 		otherPoolsBacklog.Store(0)

@@ -1,0 +1,55 @@
+# A bucket that holds the only copy
+
+Every chunk needed two locations, so `place_on: bucket` with `evict_origin` left a finished show on one site's disks.
+
+## How a chunk says that one copy is enough
+
+These options were compared by reasoning; only the last was built.
+
+| Option | Problem |
+| --- | --- |
+| Count the bucket as two failure domains | Each set of confirmations that has only the bucket would pass, so a save could commit with one unverified upload |
+| A stored flag in the chunk | A second source of truth for every effect that changes locations |
+| **The stored locations are exactly the bucket** | None of the other changes can produce that set. Answers hide retired sites, so they carry a derived flag |
+
+One request drops all other locations, retired ones too. The existing drop takes one location per turn and verifies the rest each time, which would download a frame twice.
+
+Offline mode applies a deferred copy later at its own site than at the others, and relied on no drop coming in between. An archival could, and the sites
+would then list different objects. The owner therefore skips a chunk that is in the backlog.
+
+## Who decides that the bucket is multi-site
+
+| Option | Problem |
+| --- | --- |
+| Each site's own configuration | An owner that has the key drops what a site without it keeps copying back |
+| Recorded by `policy apply` | Removing the key would do nothing until somebody applied the policy again |
+| Recall as soon as one site lacks the key | One outdated file at a new site would fill every disk |
+| **Archive if all sites declare it, recall if none does** | In between, a site keeps a copy and `wait` says why |
+
+An audit that finds a sole copy lost stops the archive at all sites in the same way: the likely cause is a lifecycle rule, which would take the next show too.
+
+## Checksums without a download
+
+`CopyObject` makes the service checksum the stored bytes, but a weekly copy of 4 PB is billed as a retrieval. Audits instead compare the CRC32C that the service keeps with one
+that the upload wrote into the metadata. That finds a replaced object. It does not find bytes that decay under an unchanged checksum; the sample and `fsck` do.
+
+## Small files overloaded the bucket
+
+`BenchmarkArchive` ran six sites, the emulator and the S3 server on four cores of a busy machine, on tmpfs, with 20,000 files of 64 bytes. One run each.
+
+| Requests of placement per volume | Result |
+| --- | --- |
+| No limit but the site's 2,048 files | 58 files archived after about 100 s. Requests timed out while they waited, and so did the probes: the bucket counted as unreachable |
+| 96 uploads, 64 verifications and 48 checks | 283 after about 30 s, with the same timeouts. The guess that the 256 connections were the only queue was wrong: 18 volumes also queued over 6 s at the server |
+| **The same as upper limits, lowered by each request over 1 s** | 3,840 after about 30 s, with no timeout; all after 104 s |
+
+## Where the time goes
+
+| Work | Measured | Limit | In the way |
+| --- | --- | --- | --- |
+| Archiving 100 frames of 13 MB | 18.5 s | 11.3 s at the paced rate of 1 Gbit/s | Not measured apart. A frame is verified only after its upload is recorded, in eight serial requests per chunk |
+| Recalling them | 13.0 s | 11.3 s | |
+| Archiving 20,000 files of 64 bytes | 192 files/s | 5,120 location changes a second | The four cores were 95% busy, a quarter of that in the S3 server. A file takes four requests |
+| Recalling them | 1,156 files/s | The same | Not measured. A file takes one request |
+
+A million files were not run on those cores: at these rates they take 87 and 14 minutes.
