@@ -211,7 +211,7 @@ func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes [
 	routes := s.network.listRoutes([]core.Location{location}, c.chunks[indexes[0]].GetId(), relaySites)
 	response, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (*pb.ConfirmChunksResponse, error) {
 		if r.peer == nil {
-			return s.confirmInBucket(ctx, c.newRequest(indexes, location, r.scope), &c.bucketProgress)
+			return s.confirmInBucket(ctx, c.newRequest(indexes, location, r.scope), request.GetRequiredLocationCount() > 0, &c.bucketProgress)
 		}
 		return volumeclient.ConfirmChunks(ctx, r.peer.Control, c.newRequest(indexes, location, r.scope))
 	})
@@ -243,12 +243,23 @@ func (s *server) verifyThroughReader(ctx context.Context, c *confirmation, index
 	return cmp.Or(err, result.err)
 }
 
-func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksRequest, progress *core.Progress) (*pb.ConfirmChunksResponse, error) {
+func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksRequest, isForSave bool, progress *core.Progress) (*pb.ConfirmChunksResponse, error) {
 	response := &pb.ConfirmChunksResponse{Locations: make([]uint64, len(request.GetChunks()))}
 	var requests errgroup.Group
 	requests.SetLimit(s3.MaxConcurrentRequests)
+	slots := s.bucketSlots.checks
+	if request.GetVerify() {
+		slots = s.bucketSlots.verifications
+	}
 	for index, chunk := range request.GetChunks() {
 		requests.Go(func() error {
+			if !isForSave && !request.GetChecksumInBucket() {
+				release, err := slots.acquireSlot(ctx, classRepair, chunk)
+				if err != nil {
+					return err
+				}
+				defer release()
+			}
 			if err := s.checkObject(ctx, chunk, request, progress); err == nil {
 				response.Locations[index] = chunk.GetLocations()
 				progress.Record()

@@ -70,7 +70,7 @@ func (r *reconciler) checkFiles(ctx context.Context, files []*file, reporter *pr
 	for _, f := range files {
 		for plan := range topology.planChunks(f) {
 			copies = append(copies, listedCopies{f, plan, plan.held})
-			if err := checkListedLocations(f, plan); err != nil {
+			if err := topology.checkListedLocations(f, plan); err != nil {
 				problemByFile[f] = err
 			}
 		}
@@ -103,12 +103,15 @@ func (r *reconciler) checkFiles(ctx context.Context, files []*file, reporter *pr
 }
 
 // checkListedLocations finds the problems of a chunk that show in the namespace alone.
-func checkListedLocations(f *file, plan chunkPlan) error {
+func (t topology) checkListedLocations(f *file, plan chunkPlan) error {
 	switch {
+	case plan.held == 0 && plan.chunk.GetArchived():
+		return core.Errorf(core.KindCorrupt, "the chunk at offset %d is only in the bucket, which this site's configuration lacks", plan.chunk.GetOffset())
 	case plan.held == 0:
 		return core.Errorf(core.KindCorrupt, "every location of the chunk at offset %d is retired", plan.chunk.GetOffset())
 	case plan.held.Contains(core.LocationInline):
 		return core.ComputeChecksumTable(plan.chunk.GetInlineData()).Verify(int(plan.chunk.GetLength()), plan.chunk.GetChecksum())
+	case plan.chunk.GetArchived() && t.isBucketMultiSite:
 	case !plan.held.SurvivesSiteLoss() && !f.objective.SiteDurability:
 		return core.Errorf(core.KindUnprotected, "the chunk at offset %d is in only one location", plan.chunk.GetOffset())
 	}
