@@ -99,6 +99,19 @@ Seed numbers hold for one build only. Snapshots are covered by one scenario, and
 
 On real processes, `TestVersionsWrittenDuringACutAreDeletedAndNeverShown` fails if the meta nodes do not check their answers.
 
+It then keeps the excluding site paused, and the returning one reads a file of the interval. That lookup took 177 ms in one run.
+
+Since sites ask for chunks, the seeds also move the copies of long-lived files, and take answers from any peer across cuts, because one must be safe at every instant. Without those two, no seed noticed any of these breaks.
+
+| Deliberate break | Seeds of 20 that fail | Scenario tests that fail |
+| --- | --- | --- |
+| A peer answers before the end or a revocation | 1 | Not run; one was added for it |
+| Deletion ignores a revocation | 1 | 1 |
+| Dropped locations are not replaced | 1 | 1 |
+| A peer answers for garbage of the exclusion | 3 | 0 |
+| An answer outlasts a later drop | 0 | 1 |
+| An excluded peer answers from a revocation | 0 | 1 |
+
 Failures on the way, none of them a deleted chunk that a client could see:
 
 - A first workload started all faults together. Few chunks were deleted before a cut healed, and only 3 of 20 seeds noticed that nothing was hidden. Long cuts now begin before the other faults.

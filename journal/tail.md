@@ -36,8 +36,21 @@ Only the bucket tells them apart. While neither site reaches it, a design must e
 | Case | Result | At 846fced |
 | --- | --- | --- |
 | All voters of a site crash, and neither site then reaches the bucket | [Its saves fail](../test/cases/scripts/restart_without_bucket_fails_saves.py) until one does | They succeed, and a tail would be lost |
-| The peer is lost within about 1 s of the orderly stop of a meta node | Saves fail until it returns or is retired, or in offline mode | They succeed |
+| The peer is lost within 1 s and a round trip of the orderly stop of a meta node, or within about 3 s if an election follows | Saves fail until it returns or is retired, or in offline mode | They succeed |
 | The peer runs 846fced | It holds nothing | The same |
 | A retirement without the bucket; [`sync` at a site that reaches no other location](bugs/cut_off_second_site_cannot_sync_own_tree.md) | They fail | The same |
 
 ## Proof
+
+`TestTailSeeds` cuts two sites apart, and then retires or restores one. `TestTailRollbackSeeds` rolls back a site that has written a tail, unannounced, with the bucket unreachable for neither, one or both,
+and with elections and orderly stops. Both check that every acknowledged change survives. Seeds 1 to 150 of each pass.
+
+| Deliberate break | Rollback seeds of 20 that fail | Scenario tests that fail |
+| --- | --- | --- |
+| No hold | 4 | 1 |
+| The hold ends after a failed read | 3 | 1 |
+| The hold ignores the permit | 0 | 1 |
+
+- At first a rolled-back site could not finish its recovery until it reached the bucket, although its peer had the whole tail.
+- A leader that was elected during the outage could not tell that the peer had the permit, and wrote no tail. A segment in the bucket now shows it.
+- In one seed the check of deletions reported a listed copy. The rollback had erased that copy, and a recovered drop deleted one of an earlier generation. The check now knows what a restore has erased.
