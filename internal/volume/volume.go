@@ -188,6 +188,7 @@ func newAccessRules() transport.Rules {
 		pb.Volume_GetVolumeStatus_FullMethodName:  clients,
 		pb.Volume_ReplicateChunk_FullMethodName:   {SameSite: slices.Concat(managers, volumes)},
 		pb.Volume_ReplicateBatch_FullMethodName:   {SameSite: managers},
+		pb.Volume_CountCachedBytes_FullMethodName: {SameSite: managers},
 		pb.Volume_ReadBatch_FullMethodName:        {AnySite: volumes},
 		pb.Volume_ReadFragment_FullMethodName:     {SameSite: volumes},
 		pb.Volume_RebuildFragments_FullMethodName: {AnySite: volumes},
