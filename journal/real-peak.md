@@ -176,3 +176,27 @@ At 24d35f7, on 251 machines of four cores, after a warm-up. It misses the target
 The volumes kept up, and the tail is the writers', mostly in `write`. Only the last of them had errors. The machines render a shot's frames in turn, so nearly every shot of `lon` has a frame
 on that writer. The reported errors of deliveries are waits for a frame that had not been saved yet; no manifest preceded its frames. The late publishes waited in their own mounts: of the slowest
 1%'s 2.8 s, `create` and `rename` took 1.4 s and the reader 1.1 s. What stands in the way is a mount's CPU cost of 9.9 s/GB in OpenEXR's small calls, which leaves no margin on a host that withholds half of four cores.
+
+## The minute with cheaper writes
+
+At 12651e00, in which a write-only open of a new file uses direct I/O. The plan is that of the previous run. All 40,002 frames were saved, 36,018 were verified at another site, and no read was wrong.
+**These hosts withheld a third as much CPU time from the writers,** so the two runs do not show how much of the gain is the change's. [mount-cost.md](mount-cost.md) has it on one machine.
+
+| | |
+| --- | --- |
+| Plain TCP; the limit; its share, to the last close | 37.4 GB/s; 62,786 frames/min; 61% (38,687 frames/min) |
+| Least possible time; the run's | 60.2 s; 62.0 s |
+| Half of the writers, 90% and the last had finished at | 61.1, 61.5 and 62.0 s |
+| The mean save: in `write`; in `close` | 122; 925 ms |
+| Close: p50; p99 | 0.75; 2.85 s |
+| Publish: p50; p99 | 0.43; 1.65 s |
+| A cold shot after its last close: p50; worst of 210 | 5.9; 19.0 s |
+| CPU of `lon`'s volumes: shotfs; tunnel and interrupts; stolen; idle | 23; 38; 4; 32% |
+| The same for `mtl`'s, the busiest, which received 235 MB/s each | 29; 40; 5; 22% |
+| CPU of `lon`'s writers: mount; the load; stolen; idle | 23; 9; 4; 53% |
+| The mean chunk at `lon`: waiting for its plan; storing both copies | 166; about 400 ms |
+| Bytes into volume machines per saved byte, with reads; CPU s/GB of volumes; of mounts | 3.39; 18.3; 8.2 |
+
+There is no tail: the last writers waited in `close`, like the others, and the one whose host withheld 52% of its CPU time was not among the last five. The busiest volumes received as much as with plain TCP, so closes now wait for the network.
+
+The publish target is missed. The 12 slowest of 1,200 publishes all started at `sel`, whose publisher was that starved machine. Of their mean 2.3 s, its mount's `create` and `rename` took 1.85 s, and replication, the WAN and the reader 0.46 s.
