@@ -53,3 +53,15 @@ that the upload wrote into the metadata. That finds a replaced object. It does n
 | Recalling them | 1,156 files/s | The same | Not measured. A file takes one request |
 
 A million files were not run on those cores: at these rates they take 87 and 14 minutes.
+
+## Fault runs
+
+`bench faults --archive --quota --snapshots` ran on six sites, with one mount each and `--load 0.1`. Each run ended with a clean `fsck`.
+
+| Faults | Result |
+| --- | --- |
+| 24, with a cut site and a killed bucket | No violation; 14 files only in the bucket |
+| 90, with a destroyed, a restored and an offline site, and a killed and a cut bucket | No lost data or wrong read; 27 files only in the bucket. One `snapshot create` failed while an owner elected a leader |
+
+By reading, that owner can report the timeout of the first, short survey just before the caller reaches it, and only a timeout at the caller started the second.
+Now any reachable site that has not answered does. The failure was not reproduced.

@@ -16,6 +16,8 @@ import (
 // exclusionDuration is the time within which the connected sites must exclude a site that is cut off.
 const exclusionDuration = time.Minute
 
+// combinesExclusions checks snapshots and quotas during exclusions. It is off because snapshots keep the chunks whose early deletion
+// the plain seeds look for. Turn it on after a change to either, or to deletion. See journal/deletion-in-a-cut.md.
 var combinesExclusions = flag.Bool("combined", false, "add snapshots, or quotas and purges, to TestExclusionSeeds")
 
 func TestExclusionSeeds(t *testing.T) {

@@ -21,7 +21,7 @@ func (r *Replicator) createSnapshot(ctx context.Context, mutation *pb.Mutation) 
 	if begun.Snapshot == nil {
 		return nil, err
 	}
-	if err != nil && begun.HasSurveyTimedOut {
+	if err != nil && begun.MayConfirmMore {
 		var repeated protocol.BegunSnapshot
 		if repeated, err = r.beginSnapshot(ctx, mutation, deadline, core.RemoteTimeout); repeated.Snapshot != nil {
 			begun = repeated

@@ -15,8 +15,9 @@ import (
 type BegunSnapshot struct {
 	*pb.Snapshot
 	Unconfirmed core.LocationSet
-	// HasSurveyTimedOut means that a longer surveyTimeout may confirm more sites.
-	HasSurveyTimedOut bool
+	// MayConfirmMore means that a longer surveyTimeout may confirm more sites. A site
+	// can report the timeout before this one reaches it, so each reachable one counts.
+	MayConfirmMore bool
 }
 
 // BeginSnapshot submits a CreateSnapshot, and waits up to surveyTimeout for the other sites to apply its record. It may be repeated.
@@ -50,7 +51,9 @@ func (t *task) beginSnapshot(mutation *pb.Mutation, surveyTimeout time.Duration)
 	}
 	t.deadline = min(t.deadline, t.uptime+surveyTimeout)
 	unanswered, err := t.surveySitesAfter(vector, 0, &pb.PositionQuery{})
-	begun.HasSurveyTimedOut = t.uptime >= t.deadline
+	for site := range unanswered.all() {
+		begun.MayConfirmMore = begun.MayConfirmMore || t.isReachable(site)
+	}
 	for site := range (unanswered | t.state.members&t.state.fenced).all() {
 		begun.Unconfirmed = begun.Unconfirmed.With(site.Location())
 	}
