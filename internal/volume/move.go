@@ -87,18 +87,22 @@ func (s *server) rebalanceCopy(ctx context.Context, initial plan, batch *moveBat
 		case !s.isSurplus(p) || slices.ContainsFunc(p.targets, func(target holding) bool { return target.peer.IsDown() }):
 			return nil // The return of a volume, or the end of repair_delay, starts another pass.
 		}
-		if err = s.deleteIfSurplus(ctx, p); err != nil && !batch.writesWholeStripes && s.hasOtherPendingMove(ctx, p, batch.held) {
+		// After a refused deletion the check would be too late: the other move may have ended meanwhile.
+		if !batch.writesWholeStripes && s.hasOtherPendingMove(ctx, p, batch.held) {
 			batch.awaitsOtherMove.Store(true)
 			return nil
 		}
-		return err
+		return s.deleteIfSurplus(ctx, p)
 	}
 }
 
 // hasOtherPendingMove reports whether a target of p lacks another fragment than that of p, and all those that lack theirs have a sender in held.
 func (s *server) hasOtherPendingMove(ctx context.Context, p plan, held holdings) bool {
+	if p.isConversion() || !slices.ContainsFunc(p.listLacking(held), func(target holding) bool { return target.Fragment != p.Fragment }) {
+		return false
+	}
 	lacking, volumes := p.listLacking(s.queryTargets(ctx, []plan{p})), s.network.List(s.node.Site)
-	return len(lacking) > 0 && !p.isConversion() && !slices.ContainsFunc(lacking, func(target holding) bool {
+	return len(lacking) > 0 && !slices.ContainsFunc(lacking, func(target holding) bool {
 		return target.Fragment == p.Fragment || held.hasCovering(target, p.Stamp) || !held.hasSender(volumes, target, p.Stamp)
 	})
 }
