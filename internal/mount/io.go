@@ -29,6 +29,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 		fs.getPages(handle.open.node).RecordRead(filled)
 	}
 	defer fs.startMirroredRead(handle, filled)()
+	if view := file.FindView(offset, len(buffer)); view != nil {
+		return newViewResult(view), fuse.OK
+	}
 	length, err := file.ReadAt(ctx, buffer, offset)
 	if err == nil && length < len(buffer) && fillsPageCache(input) {
 		err = fs.getPages(handle.open.node).WaitForTruncation(input.Pid)

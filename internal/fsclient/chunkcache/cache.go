@@ -19,6 +19,7 @@ import (
 type Source interface {
 	// ReadRange passes a run of whole blocks to consume, verified, in order and in one or more pieces.
 	// It may reuse the data of a piece once consume has returned, unless that retains the piece's Buffer.
+	// If the Buffer of the last piece has the length of the run, it has the whole run.
 	ReadRange(ctx context.Context, byteRange Range, consume func(core.Blocks)) error
 }
 

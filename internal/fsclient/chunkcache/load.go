@@ -50,7 +50,13 @@ func (c *Cache) loadRun(run *blockRun) {
 	err := c.source.ReadRange(c.lifetime, missing.Range, func(piece core.Blocks) {
 		run.completePrefix(piece.Data)
 		loaded.Table = piece.Table
-		if len(piece.Data) == missing.Length && piece.Buffer != nil && piece.Buffer.Retain() {
+		if run.Length > 0 || piece.Buffer == nil {
+			return
+		}
+		if len(piece.Buffer.Data) == missing.Length { // The earlier pieces are in the same memory.
+			piece.Data = piece.Buffer.Data
+		}
+		if len(piece.Data) == missing.Length && piece.Buffer.Retain() {
 			loaded = piece
 		}
 	})

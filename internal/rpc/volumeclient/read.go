@@ -106,7 +106,7 @@ func (p *readProgress) reportPrefix(prefix core.Blocks) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.consume != nil && len(prefix.Data) > p.consumedBytes {
-		p.consume(core.Blocks{Table: prefix.Table, Data: prefix.Data[p.consumedBytes:]})
+		p.consume(core.Blocks{Table: prefix.Table, Data: prefix.Data[p.consumedBytes:], Buffer: prefix.Buffer})
 		p.consumedBytes = len(prefix.Data)
 	}
 }

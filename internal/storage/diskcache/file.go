@@ -25,6 +25,7 @@ const (
 )
 
 const (
+	directAlignment    = 4096
 	directoryCount     = 256
 	maxConcurrentLoads = 16
 )
@@ -131,10 +132,11 @@ type fileWrite struct {
 // writeData repeats a failed direct write through the page cache, since file systems differ in what they accept.
 func (w fileWrite) writeData(file *os.File) error {
 	position := int64(dataPosition + w.offset)
-	if w.prefersDirect && writeDirectly(file.Name(), w.Data, position) == nil {
-		return nil
+	directLength := len(w.Data) / directAlignment * directAlignment // A file's last chunk has any length.
+	if !w.prefersDirect || writeDirectly(file.Name(), w.Data[:directLength], position) != nil {
+		directLength = 0
 	}
-	_, err := file.WriteAt(w.Data, position)
+	_, err := file.WriteAt(w.Data[directLength:], position+int64(directLength))
 	return err
 }
 
