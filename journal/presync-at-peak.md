@@ -52,6 +52,8 @@ this ext4 has no journal. Two other runs had a p99 of 2 s, from something outsid
 - **Pre-sync backs off when saves are slow** (`51ccda1`, `b96e182`). The failed throttle above watched pre-sync's own writes
   and could not go below 4 MiB/s per volume. This one watches the saves, from 50 ms, and goes down to 1 MiB/s.
 
+That backoff was later [replaced](shot-delivery.md#saves-first-at-each-disk).
+
 The real disk cannot be slowed on demand, so a scratch build queued all segment and log writes of two sites at a shared 350 MB/s,
 of which saves took 280. Other work saturated the machine, and some stalls began with no pre-sync write at all.
 

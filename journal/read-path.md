@@ -74,3 +74,19 @@ opens a read stream before it is sent to `ReadChunk`. Referrals on the stream wo
 | 6 CPU s/GB cold | 15 without the idle cost, against 18 | A profile on shared cores, of 26 in all: page allocation for the two caches on tmpfs 4, the scheduler 4, and 1 for each end of each transfer. Lag there made the source gather many pieces |
 | Slow volumes cost little | A third of the healthy rate | A tenth of the stripes have three slow holders and wait up to 380 ms, longer than the read-ahead in memory lasts |
 | A slow holder at another site | Eight reads inside that site per fragment | The fetching volume could request parity instead, but its pieces are independent of each other |
+
+## Copies in the mount
+
+On separate machines a reading mount spent 4.4 CPU s/GB: 20% receiving and decrypting, 18% writing its disk cache, and 6% each copying blocks into the reply and sending it to the kernel.
+Three of those copies were avoidable. The builds ran in turn on four cores of a busy VM, with one thread that reads in calls of 1 MiB.
+
+| Change | Measured on | Before | After |
+| --- | --- | --- | --- |
+| A reply is sent from the cache's blocks, if all are in memory | Frames in the mount's memory: MB/s | 822; 838; 838 | 1,031; 1,141; 718 |
+| | The mount's CPU s/GB | 0.82; 0.82; 0.85 | 0.57; 0.52; 0.72 |
+| Direct I/O for the aligned part of a run. A file's last chunk had always failed it | 555 MB of held frames, on ext4: MB of the disk cache in the page cache | 157; 149; 149 | 12; 4; 1 |
+| | The mount's CPU s/GB | 3.57; 3.68; 3.53 | 3.73; 3.33; 3.33 |
+| A run that arrived in pieces is written to disk from its receive buffer | A profile | 5% of the mount | Not timed alone |
+
+**A wrong guess:** that the kernel's one request of read-ahead limits a thread. With 2 and 4 MiB, frames in memory were read at 972 and 992 MB/s, in one run each. The reading thread itself spends 0.7 to 1.0 CPU s/GB
+there, in the kernel, on allocating and copying pages and on evicting them for the next pass. That alone limits it to 1.0 to 1.5 GB/s.

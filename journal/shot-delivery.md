@@ -97,15 +97,89 @@ The same machines without readers or stopped volumes, and with every disk of `se
 | 95b2e570 | 6.49; 5.71 | 2.21; 2.43 | 17%; 12% |
 
 So both changes of the backoff were removed. The probable cause is that a second slow write ends only seconds after the first, when the site's window is already queued at the disks. That was not traced.
-**What is kept, the former backoff with substitutes, has not run on separate machines.** An earlier attempt at 20 MiB/s from the start gave no result with either build, because closes at `sel` did not end.
+An earlier attempt at 20 MiB/s from the start gave no result with either build, because closes at `sel` did not end.
 In it the former build started late, so it compares nothing.
 
 A writing mount spent 7% of its CPU time reading `/proc`, because two writing processes replaced each other in a cache of one entry. It now tries the handle's opener first. That gain was not timed.
 
-### What stands in the way
+## Saves first, at each disk
 
-- **The backoff still takes a stall for a slow disk,** and it was the largest cause. It must react to the first slow write, so it needs other evidence: the share of time that the store spends in writes
-  and syncs, or a bound on the bytes of pre-sync in flight per disk, so that no late reaction can build a long queue. Neither was built.
-- **The reading machine.** It spends about 10 CPU s/GB: 4 in the mount, 3 in the reader and its system calls, and 3 in the tunnel. Four threads read a shot in 2 to 3 s, with four cores or with eight, and in 4 to 8 s
-  where the host withholds half of the CPU. The slowest of five sites often has such a machine, so a p99 of 5 s is unlikely on these hosts.
-- **Rebalancing still fails some passes,** presumably when two spares of one stripe move at different times. The pass is repeated, and nothing is lost.
+Both backoffs acted at a chunk's primary, on that volume's own disk, although the chunk is written to ten others. And both reacted to a delay that had already happened.
+e9b05878 has no backoff. A store writes one group at a time. It takes all saves and repairs, and then as much pre-sync as the disk wrote in 100 ms at its latest rate.
+The rest waits in memory that saves do not use, and each sender has 96 MiB in flight, so that the queue never stops a fragment stream. After a stall the groups double again, within five writes.
+
+| Rejected, without building it | Why |
+| --- | --- |
+| An adaptive window at the sender alone | It sees only the latency of a stripe, which a stall also raises |
+| Refusing fragments at a full disk | If all disks are slow, the stripe fails, and two whole copies are written instead |
+| Treating every copy without a lease as pre-sync | A repair would wait behind seconds of it |
+| Groups of 50 ms | A volume that waits for a processor at each write and sync would fall to one fragment per group |
+
+Three sites ran on four cores, with 200 real and 600 small frames a minute for 18 s, alternately with the backoff. `sel` had 12 volumes. Their disks were emulated by a scratch build that sleeps in each segment write.
+
+| Case | Build | Close p99 of small frames, s | Of real frames | MB stored at `sel` after 21 s, of about 920 |
+| --- | --- | --- | --- | --- |
+| Every disk falls to 3 MiB/s after 5 s | Backoff | 1.41; 1.29; 1.87 | 1.74; 1.51; 1.93 | 545; 534; 494 |
+| | Saves first | 0.76; 0.89; 0.87 | 1.16; 1.19; 1.60 | 704; 698; 692 |
+| Two or three volumes are stopped for 280 ms in every 400 | Backoff | 0.98; 1.07; 0.92 | 1.21; 1.92; 1.68 | 891; 919; 923 |
+| | Saves first | 0.90; 1.32; 1.07 | 1.57; 2.01; 2.05 | 917; 926; 919 |
+
+The stalls show no gain at this size, because a volume needs only 3 MB/s, which the backoff still allowed. Closes were slightly slower there. The run at full size, below, is the evidence for that case.
+
+**Failed rebalancing passes** fell from 7, 12 and 9 in those stalls to 1, 1 and 0. Most had only waited for another spare's postponed move, which is no failure. The rest are presumably a race, in which
+that move ends between the refused deletion and the check. The check now comes first.
+
+## The target's load
+
+### At full size
+
+dec6d972 ran [ruled-shots.yaml](../test/fleet/ruled-shots.yaml) once, on 200 virtual machines. **Pre-sync kept up:** its queues stayed under 133 files, and drained 2 to 4 s after the load.
+No save failed and no read was wrong. In the healthy phase pushes and pre-sync moved 1.00 bytes per byte and receiving site, 8% of the pushes went to substitutes, and one rebalancing pass failed.
+
+| 106 shots, s | Healthy | A holder killed | Target |
+| --- | --- | --- | --- |
+| From the last save until the slowest site has verified it: p50; p99 | 5.5; two missed 20 s | 4.6; 12.4 | p99 5: missed |
+| Of that, the slowest site's reading, p50 | 5.2 | 4.3 | |
+| Each of the 530 reads: p50; p99 | 3.75; 15.6 | 3.23; 9.1 | |
+| The 302 and 385 that had their machine to themselves: p50; p99 | 3.27; 4.88 | 3.05; 4.70 | |
+| Close p99; publish p99 | 1.04; 0.96 | 0.82; 0.81 | |
+
+**The reading machine's network stands in the way.** The guesses were too little read-ahead, the hop through a primary and the mount's disk cache. These are the seconds of the healthy phase in which a machine read:
+
+| Shots being read | Seconds | MB/s received | Cores of 4: mount | Reader | Tunnel and other processes | Interrupts | Stolen | Idle or waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| One, after its first half second | 865 | 213 | 0.93 | 0.74 | 1.07 | 0.18 | 0.19 | 0.97 |
+| Two or more | 333 | 221 | 0.92 | 0.68 | 1.06 | 0.18 | 0.32 | 0.81 |
+
+A second shot doubles the requests in flight, and adds 4%. Plain TCP got a median of 230 MB/s on such machines in [another run](real-peak.md), while they also sent; it was not measured on these readers.
+At that rate a shot takes 2.7 s. Each of a site's 11 readers must average 135 MB/s, so 43% of the reads overlapped another, and those are the tail. Both misses were on one machine.
+
+### Divided by 16
+
+Six sites of ten volumes on an idle 32-vCPU VM, with the commands of [push.md](push.md#results), but for 25 s and with shots of 48 frames. So a run has only three shots. The builds ran alternately.
+
+| Build | After the last close: p50, s | Worst | Worst from the last frame's start | Volumes' cores | WAN bytes per byte and site |
+| --- | --- | --- | --- | --- | --- |
+| 846fced | 3.76; 2.98; 3.08 | 8.24; 3.29; 3.44 | 10.1; 4.24; 4.26 | 15.7; 14.5; 15.0 | 1.01 in all |
+| e9b05878 | 1.49; 1.46; 1.52 | 1.77; 1.67; 1.74 | 2.59; 2.60; 2.67 | 9.6; 9.5; 9.9 | 1.01 in all |
+
+Reading is 1.3 s of the 1.5. After each run, 3,000 readers on 12 mounts read 128 MiB of cold textures from a site of ten volumes, and moved 1.000 WAN bytes per byte.
+
+## Syncthing and SeaweedFS
+
+Each system ran in turn, three times, on [three-sites-10g.yaml](../internal/devcluster/topology/three-sites-10g.yaml) and one 32-vCPU VM, on tmpfs. Its host withheld 17 to 154 CPU s per run.
+shotfs was e9b05878, with ten volumes and one mount per site, and a rule for every site. A run has five shots.
+
+    go run ./test/peers SYSTEM TOPOLOGY shotfs bench deliver --mix farm --duration 12s --rate 1500 --read-period 1 --read-everywhere --rerender-after 0s --verify-period 9999 --publish-rate 0 --lookup-rate 0 --timeout 25s
+
+| s | shotfs | Syncthing 2.0.15 | SeaweedFS 4.09 |
+| --- | --- | --- | --- |
+| A shot after its last close, p50 | 1.35; 1.20; 0.86 | 2.12; 8.10; 5.29 | 5.65; 5.74; 7.99 |
+| Worst | 1.85; 1.65; 1.17 | 3.65; 9.62; 6.86 | 9.10; over 25; 9.94 |
+| From its last frame's scheduled start, p50 | 2.44; 3.47; 1.63 | 2.14; 8.12; 5.31 | 5.76; 5.82; 8.25 |
+| Worst | 6.69; 4.97; 2.59 | 3.66; 9.65; 6.87 | 9.21; over 25; 10.2 |
+| A frame's save, p50 | 0.84; 0.78; 0.48 | 0.01; 0.02; 0.02 | 0.11; 0.09; 0.17 |
+| Wrong reads | 0 | 113; 56; 125 | 3; 5; 2 |
+
+By the median of the runs, shotfs is 4.4 and 4.8 times as fast after the last close. That measure favors it, because its close includes the off-site copy. From the frame's start the factors are 2.2 and 2.4,
+and **Syncthing's best run beat two of the three of shotfs.** The saves of one mount took up to 5.8 s there, which was not traced.
