@@ -147,7 +147,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 	}
 	fs.device, fs.entries = root.Device, fs.client.StartEntryCache(fs.delegations)
 	fs.tasks, fs.intents = task.NewTable(taskFiles{fs}), fs.newIntentTable()
-	fs.seals = sealed.NewTable(fs.ctx, fs.client.Meta(), server)
+	fs.seals = sealed.NewTable(fs.ctx, fs.client.Meta(), fs.client, server)
 	fs.inspector = lastclose.NewInspector(fs.ctx, &fs.mutex, &fs.scanner)
 	fs.denials, fs.control = fs.newDenialDetector(), fs.newControlServer()
 	fs.accessor = &selfaccess.Accessor{MountPoint: fs.mountPoint, DeviceDescriptors: selfaccess.FindDeviceDescriptors(), Notifier: server}

@@ -236,6 +236,13 @@ func (fs *fileSystem) prepareSealedRead(thread uint32, n *node) fuse.Status {
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	if directory := n.parent; directory != nil && directory.seal.tree == tree { // A hard link may have led here from outside.
+		var parent core.InodeID
+		if directory.inode != tree.GetTop() {
+			parent = core.InodeID(directory.attributes.GetParent())
+		}
+		tree.RecordOpen(directory.inode, parent, n.name, n.attributes)
+	}
 	revision := fs.client.Meta().GetSiteStateRevision()
 	if n.entry.Index() == 0 || n.seal.siteStateRevision != revision || time.Since(n.seal.entryTime) > tree.GetCacheTimeout() || tree.GetRemainingDuration() <= 0 {
 		n.entry, n.seal.siteStateRevision, n.seal.entryTime = n.entry.WithIndex(0), revision, time.Now()

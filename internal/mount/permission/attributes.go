@@ -83,10 +83,14 @@ func NewXattrRemoval(inode *pb.Inode, name string) *pb.AttributeChange {
 	return change
 }
 
+const selinuxLabelName = "security.selinux"
+
 // ReplyWithXattr answers a GETXATTR request.
 func ReplyWithXattr(inode *pb.Inode, name string, destination []byte) (uint32, fuse.Status) {
 	value, exists := core.GetXattrValue(inode, name)
-	if !exists {
+	if !exists && name == selinuxLabelName {
+		return 0, fuse.ENOTSUP // As from any file system without labels. ls -l then stops asking, which saves two requests per file.
+	} else if !exists {
 		return 0, fuse.ENODATA
 	}
 	return copyXattrReply(destination, value)

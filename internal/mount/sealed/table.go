@@ -35,6 +35,7 @@ type Kernel interface {
 type Table struct {
 	ctx      context.Context
 	meta     Meta
+	fetcher  Fetcher
 	kernel   Kernel
 	listings *listingCache
 
@@ -47,8 +48,8 @@ type Table struct {
 }
 
 // NewTable returns an empty Table, whose background work ends with ctx.
-func NewTable(ctx context.Context, meta Meta, kernel Kernel) *Table {
-	return &Table{ctx: ctx, meta: meta, kernel: kernel, listings: newListingCache(), trees: map[*Tree]struct{}{}, latestTrees: map[core.InodeID]*Tree{}}
+func NewTable(ctx context.Context, meta Meta, fetcher Fetcher, kernel Kernel) *Table {
+	return &Table{ctx: ctx, meta: meta, fetcher: fetcher, kernel: kernel, listings: newListingCache(), trees: map[*Tree]struct{}{}, latestTrees: map[core.InodeID]*Tree{}}
 }
 
 // FindTree passes a barrier, and returns the nearest tree at or above directory if its seal is active, and otherwise nil.

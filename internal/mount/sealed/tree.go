@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -28,6 +29,8 @@ type Tree struct {
 	hasEnded   atomic.Bool
 	isRenewing atomic.Bool // In the background.
 
+	fetches fetchState
+
 	mutex  sync.Mutex
 	cached cachedKeys
 	// handleCounts has, by node ID, the open directories that read the kernel's cached listing.
@@ -38,6 +41,7 @@ func newTree(table *Table, top *pb.Inode) *Tree {
 	tree := &Tree{
 		table: table, top: core.InodeID(top.GetId()), seal: top.GetSeal(),
 		cached: cachedKeys{current: map[cachedKey]struct{}{}, rotationTime: time.Now()}, handleCounts: map[uint64]int{},
+		fetches: fetchState{isTested: map[core.InodeID]bool{}, isFetched: map[core.InodeID]bool{}, background: semaphore.NewWeighted(maxBackgroundFileCount)},
 	}
 	tree.expiryTime.Store(&time.Time{})
 	return tree
