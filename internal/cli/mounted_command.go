@@ -31,6 +31,7 @@ var accessByMountedCommand = map[string]uint32{
 	"where": unix.F_OK, "du": listAccess, "prefetch": listAccess, "wait": listAccess, "watch": listAccess,
 	"quota show": listAccess, "quota purge": listAccess,
 	"snapshot create": unix.X_OK, "snapshot delete": unix.X_OK, "snapshot list": unix.X_OK,
+	"seal": unix.X_OK, "unseal": unix.X_OK,
 	"versions": checksOwnAccess, "restore": checksOwnAccess,
 }
 

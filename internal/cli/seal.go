@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/tools/console"
@@ -18,7 +17,6 @@ import (
 func init() {
 	registerCommand(newSealCommand)
 	registerCommand(newUnsealCommand)
-	accessByMountedCommand["seal"], accessByMountedCommand["unseal"] = unix.X_OK, unix.X_OK
 }
 
 type sealReport struct {

@@ -50,7 +50,7 @@ type checker struct {
 func Check(histories []History, faults []Fault, uncertainty time.Duration) *Report {
 	c := &checker{uncertainty: uncertainty, faults: faults, outages: newOutageList(faults, uncertainty), report: newReport(faults, uncertainty)}
 	c.mergeHistories(histories)
-	snapshotOperations := c.separateSnapshotOperations()
+	snapshotOperations, sealOperations := c.separateSnapshotOperations(), c.separateSealOperations()
 	c.markOfflineLosses()
 	c.indexVersions()
 	c.collectAudits()
@@ -70,6 +70,7 @@ func Check(histories []History, faults []Fault, uncertainty time.Duration) *Repo
 	}
 	c.checkQuotas()
 	c.checkSnapshots(snapshotOperations)
+	c.checkSeals(sealOperations)
 	c.report.sortViolations()
 	return c.report
 }

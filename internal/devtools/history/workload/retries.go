@@ -36,6 +36,8 @@ func isExpectedRefusal(err error, path string) bool {
 	switch core.GetKind(err) {
 	case core.KindConflict, core.KindExists, core.KindNotFound, core.KindUnsupported:
 		return true
+	case core.KindReadOnly:
+		return filepath.Base(filepath.Dir(path)) == sealedDirectory
 	case core.KindQuotaExceeded:
 		return isLimitedPath(path)
 	default:

@@ -1,17 +1,13 @@
 package workload
 
 import (
-	"bytes"
-	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devtools/history"
-	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 )
 
 // keptSnapshotCount is the number of its snapshots that a client keeps.
@@ -35,12 +31,7 @@ func (c *client) newSnapshotTaker() func() {
 // recordSnapshotCommand has the mount run command, and reports whether it succeeded.
 func (c *client) recordSnapshotCommand(kind history.Kind, command, name string) bool {
 	return c.recordOperation(history.Operation{Kind: kind, Host: c.index, Snapshot: name}, func(operation call) error {
-		var stderr bytes.Buffer
-		exitCode, err := (&mountcontrol.Path{Directory: operation.root}).RunCommand(context.Background(), []string{command, "--name=" + name}, io.Discard, &stderr)
-		if err == nil && exitCode != 0 {
-			return fmt.Errorf("%s exited with %d: %s", command, exitCode, &stderr)
-		}
-		return err
+		return runMountedCommand(operation.root, command, "--name="+name)
 	}).Outcome == history.OutcomeOK
 }
 

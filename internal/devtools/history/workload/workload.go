@@ -135,6 +135,9 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{500 * time.Millisecond, c.updateCounter},
 		{2 * time.Second, func() { c.prefetchTexture(ctx) }},
 		{time.Second, c.readTexture},
+		{time.Second, func() { c.replaceRelease(ctx) }},
+		{100 * time.Millisecond, c.readRelease},
+		{time.Second, c.probeSeal},
 		{0, func() { c.joinRace(ctx) }},
 		{0, func() { c.stageToken(ctx) }},
 	}
@@ -198,7 +201,7 @@ func Record(ctx context.Context, options Options) error {
 
 func createDirectories(options Options) error {
 	for _, name := range append(options.Turnover.listDirectories(),
-		framesDirectory, manifestsDirectory, logsDirectory, sharedDirectory, limitedDirectory, filepath.Join(racesDirectory, targetsDirectory)) {
+		framesDirectory, manifestsDirectory, logsDirectory, sharedDirectory, limitedDirectory, sealedDirectory, filepath.Join(racesDirectory, targetsDirectory)) {
 		if err := os.MkdirAll(filepath.Join(options.getRunDirectory(), formatPath(options.Index, name, "")), 0o755); err != nil {
 			return err
 		}
