@@ -32,9 +32,12 @@ type EntryCache struct {
 	client *Client
 	holder *delegation.Holder
 	scans  *lru.Cache[core.InodeID, *directoryScan]
-	// isScanning means that a scan has loaded a batch since the latest listing.
+	// isScanning means that a scan has loaded or used a batch since the latest listing.
 	isScanning     atomic.Bool
 	latestScanMiss atomic.Pointer[Entry]
+	latestScan     atomic.Pointer[directoryScan]
+	// isLoadingTree is set during preloadFollowingDirectories.
+	isLoadingTree atomic.Bool
 
 	mutex     sync.RWMutex
 	entries   map[Link]cachedEntry
@@ -62,6 +65,17 @@ func (c *EntryCache) Lookup(ctx context.Context, link Link) (*Entry, error) {
 	return c.client.lookUpWithDrafts(link, func() (*Entry, error) { return c.lookUpCommitted(ctx, link) })
 }
 
+// RefreshEntry returns what Client.GetEntry would for the inode of known, without a barrier if that still has its delegated link.
+func (c *EntryCache) RefreshEntry(ctx context.Context, known *Entry) (*Entry, error) {
+	if cached, _ := c.findEntry(known.Link); cached.entry != nil && cached.entry.ID() == known.ID() {
+		if remaining, index := c.holder.GetLease(); remaining > 0 && cached.isValid() {
+			committed, err := cached.getResult(index)
+			return overlayDrafts(c.client.drafts.findByInode(known.ID()), committed), err
+		}
+	}
+	return c.client.GetEntry(ctx, known.ID())
+}
+
 // HasEntry reports whether an earlier Lookup found that link is not a directory.
 func (c *EntryCache) HasEntry(link Link) bool {
 	_, exists := c.findEntry(link)
@@ -87,6 +101,7 @@ func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, er
 	if isRepeated { // A scan that reads each name once costs the leader nothing.
 		if remaining, index := c.holder.GetLease(); remaining > 0 && previous.isValid() {
 			delegatedLookups.Inc()
+			c.recordHit(link)
 			return previous.getResult(index)
 		}
 		next = c.acquireGrants(link, previous.entry)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -19,12 +20,22 @@ const (
 	maxScanSpan   = 64
 	// initialScanBatchSize entries are then delegated. Each further batch is twice as large, up to core.MaxQueryCount.
 	initialScanBatchSize = 256
+	// A scan of a tree lists up to maxTreeListingCount directories ahead, treeListingBatchSize at a time.
+	maxTreeListingCount, treeListingBatchSize = 128, 32
+	// Listings of two directories within maxTreeScanGap, on a mount that holds delegations, suggest the scan of a tree.
+	maxTreeScanGap = 100 * time.Millisecond
 	// scanTimeout ends a scan after its latest listing or batch.
 	scanTimeout = 10 * time.Second
 )
 
 // directoryScan is the progress through one directory.
 type directoryScan struct {
+	startTime time.Time
+	directory core.InodeID
+	link      Link // Of directory. Zero if unknown.
+	// isInTree means that the program has come here from the scan of another directory, and has listed the parent.
+	isInTree bool
+
 	mutex               sync.Mutex // Held while a batch loads.
 	expiryTime          time.Time
 	missCount           int
@@ -33,13 +44,40 @@ type directoryScan struct {
 	batchSize           int
 }
 
-// StartScan reports that a program has listed part of directory.
-func (c *EntryCache) StartScan(directory core.InodeID) {
-	scan := &directoryScan{expiryTime: time.Now().Add(scanTimeout), batchSize: initialScanBatchSize}
-	if c.isScanning.Swap(false) { // The program has probably moved on to its next directory.
-		scan.frontier = new("")
+// StartScan reports that a program has listed some entries of directory, which has the name link.
+func (c *EntryCache) StartScan(directory core.InodeID, link Link, listed []*pb.DirectoryEntry) {
+	if previous := c.latestScan.Load(); previous != nil && previous.directory != directory && time.Since(previous.startTime) < maxTreeScanGap && c.holder.GetRemainingDuration() > 0 {
+		c.requestSubdirectoryGrants(directory, listed)
 	}
+	scan := &directoryScan{directory: directory, link: link, startTime: time.Now(), expiryTime: time.Now().Add(scanTimeout), batchSize: initialScanBatchSize}
+	if c.isScanning.Swap(false) { // The program has probably moved on to its next directory.
+		scan.frontier, scan.isInTree = new(""), c.scans.Contains(link.Parent)
+	}
+	c.latestScan.Store(scan)
 	c.scans.Add(directory, scan)
+}
+
+// requestSubdirectoryGrants lets the first lookups of a scan's next directories hold delegations. Otherwise each permission
+// check of a directory would pass a barrier until the next renewal, by which time the program has left it.
+func (c *EntryCache) requestSubdirectoryGrants(directory core.InodeID, listed []*pb.DirectoryEntry) {
+	requestedCount := 0
+	for _, entry := range listed[:min(len(listed), initialScanBatchSize)] {
+		if id := core.InodeID(entry.GetInode().GetId()); core.IsDirectory(entry.GetInode()) && c.holder.AcquireGrant(delegation.MakeInodeKey(id)) == nil {
+			c.holder.AcquireGrant(delegation.MakeNameKey(directory, string(entry.GetName())))
+			c.holder.AcquireGrant(delegation.MakeEntriesKey(id))
+			requestedCount++
+		}
+	}
+	if requestedCount >= scanMissCount { // Fewer do not justify a renewal of their own.
+		go func() { logFetchError(c.holder.WaitForGrants(c.client.lifetime)) }()
+	}
+}
+
+// recordHit reports a lookup that needed no barrier.
+func (c *EntryCache) recordHit(link Link) {
+	if scan := c.latestScan.Load(); scan != nil && scan.isInTree && scan.directory == link.Parent {
+		c.isScanning.Store(true)
+	}
 }
 
 // RecordMiss reports a lookup that passed a barrier. entry may be nil.
@@ -59,6 +97,12 @@ func (c *EntryCache) RecordMiss(entry *Entry) {
 	if !isDue {
 		scan.mutex.Unlock()
 		return
+	}
+	if scan.isInTree && afterName == "" && !c.isLoadingTree.Swap(true) {
+		go func() {
+			defer c.isLoadingTree.Store(false)
+			c.preloadFollowingDirectories(c.client.lifetime, scan)
+		}()
 	}
 	go func() {
 		defer scan.mutex.Unlock()
@@ -91,16 +135,51 @@ func (c *EntryCache) preloadBatch(ctx context.Context, scan *directoryScan, afte
 	}
 	scan.frontier, scan.expiryTime = new(string(listed[len(listed)-1].GetName())), time.Now().Add(scanTimeout)
 	scan.batchSize = min(2*scan.batchSize, core.MaxQueryCount)
-	var entries []*Entry
+	c.isScanning.Store(true)
+	if entries := c.selectUndelegatedFiles(link, listed); len(entries) > 2*scanMissCount { // Otherwise the program is done before they arrive.
+		c.preloadEntries(ctx, entries)
+	}
+}
+
+// selectUndelegatedFiles returns those of listed, from the directory of after, that follow it and need a delegation.
+func (c *EntryCache) selectUndelegatedFiles(after Link, listed []*pb.DirectoryEntry) (entries []*Entry) {
 	for _, entry := range listed {
-		next := Link{link.Parent, string(entry.GetName())}
-		if cached, _ := c.findEntry(next); next.Name > link.Name && isCacheable(entry.GetInode()) && !cached.isValid() {
+		next := Link{after.Parent, string(entry.GetName())}
+		if cached, _ := c.findEntry(next); next.Name > after.Name && isCacheable(entry.GetInode()) && !cached.isValid() {
 			entries = append(entries, &Entry{Link: next, Inode: entry.GetInode()})
 		}
 	}
-	if len(entries) > 2*scanMissCount { // Otherwise the program is done before they arrive.
-		c.isScanning.Store(true)
-		c.preloadEntries(ctx, entries)
+	return entries
+}
+
+// preloadFollowingDirectories obtains delegations for the first files of the directories that a depth-first scan visits next.
+// A program has left a small directory before the delegations for its own files arrive.
+func (c *EntryCache) preloadFollowingDirectories(ctx context.Context, scan *directoryScan) {
+	var entries []*Entry
+	pending := []Link{{Parent: scan.directory}, scan.link} // Each stands for the entries after it.
+	for listingCount := 0; len(pending) > 0 && len(entries) < core.MaxQueryCount && listingCount < maxTreeListingCount; {
+		batch := pending[:min(len(pending), treeListingBatchSize)]
+		queries := make([]*pb.Query, len(batch))
+		for index, after := range batch {
+			queries[index] = newListQuery(after.Parent, after.Name, maxScanSpan, true)
+		}
+		answers, _, err := c.client.meta.Query(ctx, queries...)
+		logFetchError(err)
+		var subdirectories []Link
+		for index, answer := range answers {
+			if batch[index].Parent != scan.directory { // preloadBatch has those.
+				entries = append(entries, c.selectUndelegatedFiles(batch[index], answer.GetEntries())...)
+			}
+			for _, entry := range answer.GetEntries() {
+				if core.IsDirectory(entry.GetInode()) {
+					subdirectories = append(subdirectories, Link{Parent: core.InodeID(entry.GetInode().GetId())})
+				}
+			}
+		}
+		pending, listingCount = append(subdirectories, pending[len(batch):]...), listingCount+len(batch)
+	}
+	if len(entries) > 0 {
+		c.preloadEntries(ctx, entries[:min(len(entries), core.MaxQueryCount)])
 	}
 }
 

@@ -57,6 +57,11 @@ func (fs *fileSystem) findEntry(request *entryRequest) (*fsclient.Entry, error) 
 	return entry, err
 }
 
+// isFileDelegated reports whether an open of link would need no barrier, whichever call its LOOKUP belonged to.
+func (fs *fileSystem) isFileDelegated(link fsclient.Link) bool {
+	return fs.delegations.GetRemainingDuration() > 0 && fs.entries.IsDelegatedFile(link, false)
+}
+
 // findDelegatedDirectoryLocked returns the node of the requested name if that is a
 // directory whose link is certain and whose attributes are recent.
 func (fs *fileSystem) findDelegatedDirectoryLocked(request entryRequest) *node {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/control"
 	"github.com/tallowmere/shotfs/internal/mount/sealed"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -81,7 +82,9 @@ func (fs *fileSystem) seekDirectory(thread uint32, handle *directoryHandle, offs
 		if next.err != nil {
 			return next.err
 		}
-		fs.entries.StartScan(handle.node.inode)
+		if handle.tree == nil {
+			fs.entries.StartScan(handle.node.inode, fs.getLink(handle.node), next.entries)
+		}
 		handle.listing.addEntries(slices.Concat(prefix, fs.omitStagedNames(handle.node.inode, next.entries)))
 		handle.hasMore, prefix = next.hasMore, nil
 	}
@@ -118,4 +121,14 @@ func (fs *fileSystem) FsyncDir(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Stat
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
 	return fs.reportError(input.Pid, "fsync", n, fs.client.SyncDirectory(ctx, n.inode))
+}
+
+// getLink returns the name by which the kernel last reached n, or the zero value.
+func (fs *fileSystem) getLink(n *node) (link fsclient.Link) {
+	fs.runLocked(func() {
+		if n.parent != nil {
+			link = n.parent.getChildLink(n.name)
+		}
+	})
+	return link
 }

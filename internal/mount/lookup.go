@@ -113,7 +113,7 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 		callKind = proc.ReadCallKind(request.thread)
 	}
 	mayPrecedeOpen := err == nil && entry.Inode.GetType() == pb.FileType_FILE_TYPE_REGULAR &&
-		(callKind == proc.CallWalk || callKind == proc.CallUnknown && proc.MayBeOpening(request.thread))
+		(callKind == proc.CallWalk || callKind == proc.CallUnknown && !fs.isFileDelegated(request.getLink()) && proc.MayBeOpening(request.thread))
 	isPrivate := err == nil && fs.needsPrivateNode(request.thread, entry)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()

@@ -55,7 +55,7 @@ func (fs *fileSystem) refreshNodeForOpen(thread uint32, n *node, access accessMo
 	if willBeRepeated := access != accessRead && !isRepeated && !isSelected; willBeRepeated || isCurrent && !isOutdated {
 		return nil
 	}
-	current, err := fs.client.GetEntry(ctx, entry.ID())
+	current, err := fs.entries.RefreshEntry(ctx, entry)
 	if core.IsNotFound(err) {
 		current, err = &fsclient.Entry{Inode: proto.CloneOf(entry.Inode)}, nil
 		current.Inode.LinkCount = 0

@@ -199,6 +199,9 @@ func (fs *fileSystem) validateSealedOpen(thread uint32, n *node, tree *sealed.Tr
 func (fs *fileSystem) validateDirectoryOpen(thread uint32, n *node) (*sealed.Tree, fuse.Status) {
 	tree := fs.findSealedTree(thread, n)
 	if tree == nil {
+		if remaining, _ := fs.delegations.GetLease(); remaining > 0 { // As for a delegated file, the renewal has passed the barrier.
+			return nil, fs.validateAncestors(thread, n)
+		}
 		return nil, fs.validateDirectory(thread, n)
 	}
 	_, status := fs.validateSealedOpen(thread, n, tree)
