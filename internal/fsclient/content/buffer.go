@@ -60,9 +60,11 @@ type segment struct {
 	memory         *core.Buffer // That of data.
 	isShared       bool         // An upload may read data, so a write copies it first.
 	isSpilled      bool
-	borrowed       *borrowedChunk
-	upload         *upload
-	committed      *pb.Chunk
+	// overwrittenSize is zero unless the segment has replaced a committed chunk. See recordOverwrite.
+	overwrittenSize int64
+	borrowed        *borrowedChunk
+	upload          *upload
+	committed       *pb.Chunk
 }
 
 func (s *segment) getEnd() int64 { return s.offset + s.length }
@@ -290,6 +292,7 @@ func (b *Buffer) writeSegment(ctx context.Context, target *segment, data []byte,
 			return err
 		}
 	}
+	target.recordOverwrite(offset, int64(len(data)))
 	err := b.local.writeSegment(target, data, offset)
 	if target.isLocal() {
 		b.detachChunks(target)

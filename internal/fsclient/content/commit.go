@@ -54,6 +54,9 @@ func (b *Buffer) buildRange(start, end int64, describe func(source *segment, off
 // uncommitted byte is in a chunk stored for target.
 func (b *Buffer) BuildVersion(ctx context.Context, target Target) (*pb.Version, error) {
 	b.cloneBorrowedChunks(ctx, target)
+	if err := b.splitOverwrittenSegments(ctx); err != nil {
+		return nil, err
+	}
 	if err := b.startRemainingUploads(ctx, target); err != nil {
 		return nil, err
 	}
@@ -177,7 +180,7 @@ func (b *Buffer) MarkCommitted(version *pb.Version) {
 	defer b.mutex.Unlock()
 	for index, current := range b.getCommitSegments() {
 		current.borrowed, current.upload, current.committed = nil, nil, proto.CloneOf(version.GetChunks()[index])
-		current.committed.Offset, current.committed.New = uint64(current.offset), false
+		current.committed.Offset, current.committed.New, current.overwrittenSize = uint64(current.offset), false, 0
 		b.local.releaseSegment(current)
 	}
 	if !slices.ContainsFunc(b.segments, (*segment).isLocal) {

@@ -94,9 +94,11 @@ func (l *localStorage) writeSegment(target *segment, data []byte, offset int64) 
 
 // growSegment gives target at least size bytes of memory or, if the pool has none, no memory at all.
 func (l *localStorage) growSegment(target *segment, size int64) error {
-	size = max(size, 4*int64(len(target.data)), target.offset/4)
-	if size > core.MaxChunkSize/4 || target.offset >= core.MaxChunkSize && target.offset%core.MaxChunkSize == 0 { // Growing again would copy most of it.
-		size = core.MaxChunkSize
+	if isSplitPiece := size == splitChunkSize && target.length == splitChunkSize; !isSplitPiece {
+		size = max(size, 4*int64(len(target.data)), target.offset/4)
+		if size > core.MaxChunkSize/4 || target.offset >= core.MaxChunkSize && target.offset%core.MaxChunkSize == 0 { // Growing again would copy most of it.
+			size = core.MaxChunkSize
+		}
 	}
 	for !l.pool.memory.tryAcquire(size-int64(len(target.data)), target.offset) {
 		if len(l.resident) == 0 {
