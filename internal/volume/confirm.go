@@ -95,9 +95,11 @@ func (c *confirmation) planRound(site core.Location) map[*peers.Peer][]int {
 			continue
 		}
 		roundSize := min(c.roundSizes[index], len(volumes))
-		// A suspected volume would delay the whole round, so it is asked only once all others have been.
-		if firstSuspected := slices.IndexFunc(volumes[:roundSize], (*peers.Peer).IsSuspected); firstSuspected > 0 {
-			roundSize = firstSuspected
+		// A suspected or lagging volume would delay the whole round, so it is asked only once all better ones have been.
+		for _, isSlow := range []func(*peers.Peer) bool{(*peers.Peer).IsSuspected, (*peers.Peer).IsLagging} {
+			if firstSlow := slices.IndexFunc(volumes[:roundSize], isSlow); firstSlow > 0 {
+				roundSize = firstSlow
+			}
 		}
 		for _, peer := range volumes[:roundSize] {
 			indexesByPeer[peer] = append(indexesByPeer[peer], index)
@@ -334,10 +336,10 @@ func (s *server) askSiteVolumes(ctx context.Context, c *confirmation, indexes []
 		chunk := c.chunks[index]
 		volumes, layout := s.network.RankByHealth(s.node.Site, chunk.GetId()), siteLayout.ForChunk(int(chunk.GetLength()))
 		if layout.IsCoded() {
-			holders := placer.SelectHolders(chunk.GetId(), layout)
-			peers.MoveToEnd(volumes, func(peer *peers.Peer) bool { return !slices.Contains(holders, peer) })
+			sortByGroup(volumes, placer.SelectGroup(chunk.GetId(), layout))
 			peers.MoveToEnd(volumes, (*peers.Peer).IsSuspected)
 		}
+		peers.AvoidLagging(volumes)
 		c.remainingVolumes[index], c.roundSizes[index] = volumes, layout.GetRequiredCount()
 	}
 	for len(c.remainingVolumes) > 0 && ctx.Err() == nil {
@@ -353,6 +355,18 @@ func (s *server) askSiteVolumes(ctx context.Context, c *confirmation, indexes []
 		}
 		calls.Wait()
 	}
+}
+
+// sortByGroup moves the holders of group to the front of volumes, and then the spares to which a save sends the fragments of lagging ones.
+func sortByGroup(volumes []*peers.Peer, group peers.Group) {
+	var spares []*peers.Peer
+	for index, holder := range group.Holders {
+		if holder != nil && holder.IsLagging() {
+			spares = append(spares, group.ListSpares(index)...)
+		}
+	}
+	peers.MoveToEnd(volumes, func(peer *peers.Peer) bool { return !slices.Contains(spares, peer) })
+	peers.MoveToEnd(volumes, func(peer *peers.Peer) bool { return !slices.Contains(group.Holders, peer) })
 }
 
 // confirmOnSibling sends request to a volume of this site, and gives up as soon as that volume is silent.

@@ -106,7 +106,8 @@ func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, template
 		request := proto.CloneOf(template)
 		request.Chunks = describeChunks(chunks[start:min(start+core.MaxListCount, len(chunks))])
 		calls.Go(func() error {
-			response, err := callPrimary(ctx, c, chunks[start].GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.ConfirmChunksResponse, error) {
+			rankVolumes := func() []*peers.Peer { return c.rankForSaving(chunks[start].GetId()) } // Any volume can answer, and a close may be waiting.
+			response, err := callInOrder(ctx, c, rankVolumes, func(ctx context.Context, volume pb.VolumeClient) (*pb.ConfirmChunksResponse, error) {
 				return ConfirmChunks(ctx, volume, request)
 			})
 			for index, locations := range response.GetLocations() {
