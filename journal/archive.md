@@ -64,4 +64,4 @@ A million files were not run on those cores: at these rates they take 87 and 14 
 | 90, with a destroyed, a restored and an offline site, and a killed and a cut bucket | No lost data or wrong read; 27 files only in the bucket. One `snapshot create` failed while an owner elected a leader |
 
 By reading, that owner can report the timeout of the first, short survey just before the caller reaches it, and only a timeout at the caller started the second.
-Now any reachable site that has not answered does. The failure was not reproduced.
+Now any reachable site that has not answered does. No test reproduces the failure. The same schedule then ran once without a violation.
