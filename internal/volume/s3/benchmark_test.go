@@ -44,12 +44,19 @@ func BenchmarkDeleteObjects(b *testing.B) {
 	b.ReportMetric(float64(b.N*len(keys))/b.Elapsed().Seconds(), "objects/s")
 }
 
-// BenchmarkThrottledReads has 256 callers read for 20 s from a service that accepts 200 requests a second. Run it with -benchtime 1x.
+// BenchmarkThrottledReads has 256 callers read for 20 s from a service that accepts 200 requests a second. They share
+// one volume's client, or 64, which leaves each the share of one of 660 volumes in 2,000 requests. Run it with -benchtime 1x.
 func BenchmarkThrottledReads(b *testing.B) {
+	for _, volumeCount := range []int{1, 64} {
+		b.Run(fmt.Sprint("volumes=", volumeCount), func(b *testing.B) { measureThrottledReads(b, volumeCount) })
+	}
+}
+
+func measureThrottledReads(b *testing.B, volumeCount int) {
 	const duration = 20 * time.Second
 	var sentCount, acceptedCount atomic.Int64
 	service := rate.NewLimiter(200, 20)
-	bucket := openTestBucket(b, func(response http.ResponseWriter, _ *http.Request) {
+	serveRequest := func(response http.ResponseWriter, _ *http.Request) {
 		sentCount.Add(1)
 		isAccepted := service.Allow()
 		if time.Sleep(serviceLatency); isAccepted {
@@ -58,14 +65,18 @@ func BenchmarkThrottledReads(b *testing.B) {
 		} else {
 			writeError(response, http.StatusServiceUnavailable, "SlowDown")
 		}
-	})
+	}
+	var buckets []*Bucket
+	for range volumeCount {
+		buckets = append(buckets, openTestBucket(b, serveRequest))
+	}
 	ctx, cancel := context.WithTimeout(b.Context(), duration)
 	defer cancel()
 	var callers sync.WaitGroup
-	for range 256 {
+	for index := range 256 {
 		callers.Go(func() {
 			for core.Sleep(ctx, 10*time.Millisecond) == nil {
-				_, _, _ = bucket.GetObject(ctx, core.NewChunkID().String())
+				_, _, _ = buckets[index%volumeCount].GetObject(ctx, core.NewChunkID().String())
 			}
 		})
 	}

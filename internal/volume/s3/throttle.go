@@ -19,11 +19,17 @@ const (
 	// if a window has minThrottledCount throttled responses, and they exceed maxThrottledPercent.
 	minThrottledCount   = 16
 	maxThrottledPercent = 20
+	// minLimitedThrottledCount replaces minThrottledCount under a limit, which may be a few requests a second.
+	minLimitedThrottledCount = 4
 	// Each window within maxThrottledPercent raises it by rateIncreaseFactor.
 	rateIncreaseFactor = 1.15
-	minRequestRate     = 10
-	// limitLifetime is the time after its latest reduction at which the limit ends. A rising limit exceeds the service's sooner.
-	limitLifetime = 8 * time.Second
+	// Hundreds of volumes share the service, so the share of one can be as low as minRequestRate. A window
+	// without any accepted request shows an outage instead, after which the limit restarts at outageRequestRate.
+	minRequestRate    = 1
+	outageRequestRate = 10
+	// The limit ends limitLifetime after the latest throttled response, or once it is maxUnusedLimitFactor times the rate.
+	maxUnusedLimitFactor = 8
+	limitLifetime        = 8 * time.Second
 	// maxQueueDelay bounds the wait for the limit, so that a save or a read has time for another location.
 	maxQueueDelay = 3 * time.Second
 )
@@ -32,7 +38,7 @@ const (
 type throttle struct {
 	mutex          sync.Mutex
 	limiter        *rate.Limiter // Nil without a limit.
-	reductionTime  time.Time
+	throttledTime  time.Time
 	windowStart    time.Time
 	responseCount  int
 	throttledCount int
@@ -46,7 +52,7 @@ func isThrottled(response minio.ErrorResponse) bool {
 // waitForTurn fails with KindUnavailable if earlier requests would delay this one by more than maxQueueDelay.
 func (t *throttle) waitForTurn(ctx context.Context) error {
 	t.mutex.Lock()
-	if time.Since(t.reductionTime) > limitLifetime {
+	if time.Since(t.throttledTime) > limitLifetime {
 		t.limiter = nil
 	}
 	limiter := t.limiter
@@ -71,23 +77,37 @@ func (t *throttle) recordResponse(wasThrottled bool) {
 	}
 	t.responseCount++
 	if wasThrottled {
-		t.throttledCount++
+		t.throttledCount, t.throttledTime = t.throttledCount+1, time.Now()
 	}
 	duration := time.Since(t.windowStart)
 	isOverloaded := 100*t.throttledCount > maxThrottledPercent*t.responseCount
-	if duration < minWindowDuration || isOverloaded && t.throttledCount < minThrottledCount {
+	minCount := minThrottledCount
+	if t.limiter != nil {
+		minCount = minLimitedThrottledCount
+	}
+	if duration < minWindowDuration || isOverloaded && t.throttledCount < minCount {
 		return
 	}
+	acceptedRate := rate.Limit(float64(t.responseCount-t.throttledCount) / duration.Seconds())
 	switch {
+	case isOverloaded && acceptedRate == 0:
+		t.setLimit(outageRequestRate)
 	case isOverloaded:
-		limit := max(rate.Limit(float64(t.responseCount-t.throttledCount)/duration.Seconds()), minRequestRate)
-		if t.limiter == nil {
-			t.limiter = rate.NewLimiter(limit, minRequestRate)
-		}
-		t.limiter.SetLimit(limit)
-		t.reductionTime = time.Now()
+		t.setLimit(max(acceptedRate, minRequestRate))
+	case t.limiter != nil && t.limiter.Limit() > maxUnusedLimitFactor*acceptedRate:
+		t.limiter = nil
 	case t.limiter != nil:
-		t.limiter.SetLimit(t.limiter.Limit() * rateIncreaseFactor)
+		t.setLimit(t.limiter.Limit() * rateIncreaseFactor)
 	}
 	t.responseCount = 0
+}
+
+// setLimit allows a burst of one second, up to outageRequestRate requests. The caller holds mutex.
+func (t *throttle) setLimit(limit rate.Limit) {
+	burst := int(min(limit, outageRequestRate))
+	if t.limiter == nil {
+		t.limiter = rate.NewLimiter(limit, burst)
+	}
+	t.limiter.SetLimit(limit)
+	t.limiter.SetBurst(burst)
 }
