@@ -21,8 +21,7 @@ const transientRetryDuration = core.OutageTimeout + heartbeatInterval
 // Its error is never transient: callers would repeat the whole wait at the next volume.
 func (s *server) downloadPiece(ctx context.Context, f *fetch) (core.Blocks, error) {
 	if f.viaPrimary {
-		result, err := s.network.siteClient.ReadOrRefer(ctx, f.encodeRequest(scopePrimary, f.getLocations()))
-		return result.Blocks, err
+		return s.readThroughPrimary(ctx, f)
 	}
 	if blocks, ok := s.readFromSubstitute(ctx, f.getPromotedRange()); ok {
 		return blocks, nil

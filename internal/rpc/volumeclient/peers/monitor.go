@@ -22,7 +22,7 @@ const (
 	probeTimeout = core.RemoteTimeout
 	// minCountedSilence is how much of core.OutageTimeout the ticks must cover. A busy process misses some, and a paused one all.
 	minCountedSilence = core.OutageTimeout * 2 / 3
-	// maxSlowTickGap is the longest gap between ticks that shows this process to be slow, and not paused. A slow one still sees answers.
+	// maxSlowTickGap is how much of a gap between ticks counts towards an outage. A slow process still sees answers at each tick.
 	maxSlowTickGap = 500 * time.Millisecond
 	// One failed probe proves no outage: a connection may have broken while this process was paused.
 	downFailureCount = 2
@@ -73,7 +73,7 @@ type Monitor struct {
 	minTime      time.Time
 	sampleCount  int
 	silence      time.Duration // Within the running probe.
-	slowSilence  time.Duration // What the ticks of silence have missed in gaps of at most maxSlowTickGap.
+	slowSilence  time.Duration // What the ticks of silence have missed, up to maxSlowTickGap each.
 	margin       time.Duration
 	marginTime   time.Time // When margin was last raised.
 }
@@ -128,9 +128,7 @@ func (m *Monitor) recordTick(hasReceived bool, gap time.Duration) time.Duration 
 		m.silentSince = time.Now()
 	} else {
 		m.silence += silenceTick
-		if gap <= maxSlowTickGap {
-			m.slowSilence += gap - silenceTick
-		}
+		m.slowSilence += min(gap, maxSlowTickGap) - silenceTick
 	}
 	return m.silence
 }
