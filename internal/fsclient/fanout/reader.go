@@ -29,6 +29,7 @@ type Volumes interface {
 
 // Reader implements chunkcache.Source. It is safe for concurrent use.
 type Reader struct {
+	failedReads failedReads
 	volumes     Volumes
 	port        int
 	connections *connectionPool

@@ -10,9 +10,9 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
 )
 
-// ReadRange implements chunkcache.Source. If a stripe cannot be read directly, it reads the blocks of each
+// readFragments reads byteRange. If a stripe cannot be read directly, it reads the blocks of each
 // fragment with a request of their own, concurrently, so that they cross the LAN once.
-func (r *Reader) ReadRange(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
+func (r *Reader) readFragments(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
 	layout := r.volumes.GetExpectedLayout(byteRange.Chunk)
 	if !layout.IsCoded() {
 		return r.readRun(ctx, byteRange, consume)

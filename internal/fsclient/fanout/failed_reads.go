@@ -1,0 +1,59 @@
+package fanout
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
+)
+
+const (
+	// A read that fails after minFailedReadWait has waited for the detection of an outage.
+	minFailedReadWait  = core.OutageTimeout / 2
+	failedReadLifetime = 500 * time.Millisecond
+)
+
+// failedRead is the range of a chunk that a read did not get.
+type failedRead struct {
+	start, end int
+	err        error
+}
+
+// failedReads has the reads that an outage has just ended. The kernel repeats such a read at once, within the
+// same system call. A slow volume takes seconds to refuse it again, which the call's time bound does not allow.
+type failedReads struct{ byChunkID sync.Map }
+
+// recordOutcome takes the result of a read that has not received missing.
+func (f *failedReads) recordOutcome(missing chunkcache.Range, startTime time.Time, err error) {
+	if core.GetKind(err) != core.KindUnreachable || time.Since(startTime) < minFailedReadWait {
+		return
+	}
+	id, failure := string(missing.Chunk.GetId()), &failedRead{missing.Offset, missing.Offset + missing.Length, err}
+	f.byChunkID.Store(id, failure)
+	time.AfterFunc(failedReadLifetime, func() { f.byChunkID.CompareAndDelete(id, failure) })
+}
+
+// findError returns the error of the read that one of byteRange repeats, or nil.
+func (f *failedReads) findError(byteRange chunkcache.Range) error {
+	stored, _ := f.byChunkID.Load(string(byteRange.Chunk.GetId()))
+	if failure, exists := stored.(*failedRead); exists && failure.start <= byteRange.Offset && byteRange.Offset < failure.end {
+		return failure.err
+	}
+	return nil
+}
+
+// ReadRange implements chunkcache.Source.
+func (r *Reader) ReadRange(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
+	if err := r.failedReads.findError(byteRange); err != nil {
+		return err
+	}
+	missing, startTime := byteRange, time.Now()
+	err := r.readFragments(ctx, byteRange, func(piece core.Blocks) {
+		missing = missing.SkipBytes(len(piece.Data))
+		consume(piece)
+	})
+	r.failedReads.recordOutcome(missing, startTime, err)
+	return err
+}
