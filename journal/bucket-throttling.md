@@ -15,7 +15,16 @@ Retries lasted 0.75 s and any success closed the breaker, so a service that refu
 | Sent | 971, 971, 971 | 264, 263, 265 |
 | Accepted | 200, 200, 200 | 181, 179, 181 |
 
-The limit costs a tenth of the service's capacity. Each volume has its own, of at least 10 a second for each kind of request, and saves share it with audits.
+The limit costs a tenth of the service's capacity. Each volume has its own for each kind of request, and saves share it with audits.
+
+**One client was the wrong test.** The limit was at least 10 a second, which for 660 volumes is more than a throttling service accepts. With the same callers on 64 clients, each has a share of 3 a second.
+
+| 64 clients, one run each on busy cores | Sent | Accepted |
+| --- | --- | --- |
+| A limit of at least 10, which ends 8 s after its last reduction | 681 | 200 |
+| **At least 1; four refusals lower it again, and any refusal keeps it** | 317 | 199 |
+
+Both include the first second, without a limit. One client still sends 261 and gets 181. A window without any success is an outage and not a capacity, so it leaves the limit at 10.
 
 **A listing** keeps its last checked key after an error. A new residency rule or another share of the shards starts it again.
 

@@ -3,13 +3,21 @@
 At the peak a site releases 2,667 chunks a second. Each of 110 consumers read the whole queue on the leader, each volume looked up every ID in the goroutine that commits saves,
 and the bucket got one request per object.
 
-## Deletions still reach every volume
+## Deletions go to the volumes that report their group
 
-The plan was to send each only to its group's holders. But a released chunk must also leave the caches, and any volume can cache a hot chunk. No sweep can remove it later,
-because a cached chunk that the namespace does not know may belong to a commit that has not arrived. Fragments are also on spares and on the holders of earlier
-configurations. A miss would leave bytes that a later residency rule cannot find, and [that rule now relies on the queue](unchecked-copies.md).
+A released chunk must also leave the caches, and any volume can cache a hot chunk. No sweep can remove it later, because a cached chunk that the namespace does not know may belong to a commit that has not arrived.
+Fragments are also on spares and on the holders of earlier configurations. A miss would leave bytes that a later residency rule cannot find, and [that rule relies on the queue](unchecked-copies.md).
 
-The broadcast is 2,667 IDs of 20 bytes a second to each volume, 6 MB/s from the leader, computed. So only its costs were removed.
+| Option | Result |
+| --- | --- |
+| The group's holders, by the leader's view | It misses caches, spares and former holders |
+| Every volume | The first choice. Each receives 2,667 IDs a second, 6 MB/s from the leader, and seeks each in its index. Unless they are of one age, that is a random read for each |
+| **The groups that the volume reports** | It counts its stored, cached and loading chunks by group. Each answer says whether the leader's bitmap of 8 KiB is still right, or has the new one. A second call then covers the groups that are new |
+
+The bitmap is taken after the deletions were queued, so this reaches every copy that the broadcast did. A volume that was down has its own cursor, and one of an earlier release reports nothing and gets all.
+Of 110 volumes, each holds 9% of the groups, so it receives an eleventh (computed). At ten volumes it saves only for small chunks, and a cache full of hot chunks brings back the broadcast.
+
+## Costs of a deletion
 
 | Change | Before | After |
 | --- | --- | --- |
@@ -26,3 +34,6 @@ Syncing the index outside the committer was rejected: after a crash, replay woul
 
 **The bucket** in that benchmark is a local server that takes 100 ms per request and 2 ms per key, which is a guess. The six sites share the peak's objects. The library drops some
 errors of single keys, so a key counts as deleted only if the response lists it, and the others go one by one. A versioned bucket still needs a listing for each key.
+A page of 4,096 deletions in batches of 250 took a third round for its last 95 keys. Batches of 256 give 3,029 objects a second (one run, on busy cores).
+
+A service that answered the multi-object delete with HTTP 500 stopped all deletion, and its failures opened the breaker of single deletions too. It now has its own breaker, and single deletions follow any answer but throttling.

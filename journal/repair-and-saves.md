@@ -24,6 +24,21 @@ Each rebuild reads eight disks and every volume rebuilds, so that should still k
 
 **A save is told from a repair by the time in its ID.** A rebuilt fragment keeps its writer's lease, and counting all writes let a repair slow itself.
 
+## On hard disks
+
+One shared device hides where saves wait. Each rebuild reads eight disks, so with one rebuild on each volume, each disk has about eight reads queued ahead of a save's write, and again ahead of its sync.
+`BenchmarkRepair -hard-disks -stripes 600 -save-rate 8` gives each volume an emulated disk of 8 ms and 200 MB/s. Three alternating runs on four cores of a busy machine; each p99 is the slowest of about 60 saves.
+
+| Build | Times the floor | Save p99 before the repair, ms | During it, ms |
+| --- | --- | --- | --- |
+| One chunk at a time beside saves | 1.49, 1.48, 1.60 | 52, 56, 50 | 171, 167, 193 |
+| **And one read at a time on each disk** | 1.47, 1.47, 2.05 | 52, 57, 66 | 135, 127, 531 |
+
+The third run of the second row shared its cores with a compiler. Without it, saves take 2.2 to 2.6 times as long instead of 3.0 to 3.9, so **the target is still missed** for the local part of a save.
+What remains for a save is one read ahead of its write, one ahead of its sync, and the commit of a rebuilt fragment: about 60 ms on the slowest of nine disks. A close adds two round trips of 80 ms or more to both sides of the ratio.
+
+**The floor itself is far from the disks' rate.** Rebuilds go by group, so each read of 512 KiB is a seek, and a disk delivers 49 MB/s. A lost machine then takes 70 hours and not 17. Reading in the order of the segments would need all eight holders to agree on an order. It was not built.
+
 ## Fragments on spares
 
 In the first run at full size, periodic passes moved 36,000 fragments from spares to their holders during the peak, mostly onto the slowest machines. Such a stripe is complete, so the move now waits while

@@ -1,6 +1,6 @@
 # `bench faults` does not pass with slow volumes
 
-Open. No run lost data or read wrongly. Each was `shotfs bench faults --seed 1 --load 0.5` on four cores and links of 10 Gbit/s. "Slow" is `shotfs dev slow` on one volume of each site, repeated every 8 s.
+The long read is [fixed](#the-read-at-a-cut-off-site), and the slow audit is open. No run lost data or read wrongly. Each was `shotfs bench faults --seed 1 --load 0.5` on four cores and links of 10 Gbit/s. "Slow" is `shotfs dev slow` on one volume of each site, repeated every 8 s.
 K is `kill-site,cut-site,cut-link,kill-volume,pause-volume,cut-volume,full-volume-disk,kill-mount`.
 
 | Volumes per site; round trips | Flags | Slow | Result |
@@ -15,4 +15,21 @@ K is `kill-site,cut-site,cut-link,kill-volume,pause-volume,cut-volume,full-volum
 The last two saturated their cores, and must be repeated on a larger machine. The slow volume as the cause is inferred from one control run each, and was not traced.
 
 A rolling upgrade from 846fced, with 7 volumes per site, slow volumes and 48 kills, kept all 800 old files. `bench faults check` reported 204 violations of availability, all of them
-`stage` calls that an old mount or cluster version 4 refuses. Not tested: power loss with unsynced writes, the upgrade with 8+2 stripes, and residency on relays.
+`stage` calls that an old mount or cluster version 4 refuses. Not tested: the upgrade with 8+2 stripes, and residency on relays.
+
+## The read at a cut-off site
+
+Each row adds a change, and is one run of `--faults 8 --kinds cut-site --load 0.5 --slow-volumes` with 6 volumes per site. Half the faults of the first were `restore-servers`.
+
+| Change | Violations | Longest wait |
+| --- | --- | --- |
+| None. A slow volume misses seven ticks in eight, and so counted a peer's silence too slowly | 3 | 10.9 s |
+| A gap of up to 500 ms between ticks counts towards an outage | 9 | Over 10.6 s |
+| Longer gaps count as 500 ms, and a volume that fetches through its primary gives up once it knows that the site is cut off | 4 | 11.1 s |
+| The mount refuses the same read for 500 ms | 0 | 9.6 s |
+
+**The first guess was only a part.** The mount's log had two failures for each long read. The first came within 9.1 s, and the kernel then repeated the read, which the slow volume took 1.2 to 4.8 s to refuse.
+
+## The audit after a restore
+
+It did not recur. After each of four `restore-servers` with slow volumes, `fsck` passed within 23 s. [A verification could miss moving copies](verification_misses_moving_copy.md), which may explain the seven, but that is not shown.
