@@ -176,5 +176,5 @@ func BenchmarkApplyImports(b *testing.B) {
 	for page := range slices.Chunk(records, benchmarkRecordsPerPage) {
 		imports = append(imports, origin.encodeCommand(&pb.Command{Step: &pb.Command_Import{Import: &pb.ImportCommand{Records: core.PackRecords(page)}}}))
 	}
-	startBenchmarkSite(b, 2).measureCommands(imports, 28)
+	startBenchmarkSite(b, 2).measureCommands(imports, 32)
 }

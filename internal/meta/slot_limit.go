@@ -11,11 +11,13 @@ const (
 	maxUnqueuedSlotCount = bulkSlotCount / 8
 	// The unqueued latency follows a shorter sample at once, and a longer one by 1/latencyRiseDivisor.
 	latencyRiseDivisor = 16
+	// minQueueDelay covers the batches and syncs of both sites' pipelines, which grow with the rate before anything is saturated.
+	minQueueDelay = 200 * time.Millisecond
 )
 
 // slotLimit is the number of bulk slots. A durable mutation holds its slot for a round trip in which it delays nobody, so
-// the limit is the number that have just succeeded in twice the unqueued latency. Above bulkSlotCount, a manifest
-// therefore queues for one more round trip at most. The zero value is ready to use.
+// the limit is the number that have just succeeded in the unqueued latency and a queue delay. Above bulkSlotCount, a
+// manifest therefore queues for at most one more round trip, or minQueueDelay. The zero value is ready to use.
 type slotLimit struct {
 	unqueuedLatency time.Duration
 	periodStartTime time.Time
@@ -23,7 +25,9 @@ type slotLimit struct {
 	slotCount       int // From the previous period.
 }
 
-func (l *slotLimit) getPeriod() time.Duration { return 2 * l.unqueuedLatency }
+func (l *slotLimit) getPeriod() time.Duration {
+	return l.unqueuedLatency + max(l.unqueuedLatency, minQueueDelay)
+}
 
 func (l *slotLimit) getSlotCount(now time.Time) int {
 	if now.Sub(l.periodStartTime) > 2*l.getPeriod() {

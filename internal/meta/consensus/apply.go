@@ -17,9 +17,9 @@ import (
 const (
 	// These limits bound how long the first entry of a batch waits for the last.
 	maxBatchEntryCount = 256
-	maxBatchSize       = 1 << 20
+	maxBatchSize       = 2 << 20
 	// maxApplyingSize bounds the entries in the pipeline. It covers one batch in each stage, and those that are being decoded.
-	maxApplyingSize = 8 << 20
+	maxApplyingSize = 10 << 20
 )
 
 // appendMessages is the group commit: one fsync covers all of messages.

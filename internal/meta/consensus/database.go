@@ -66,7 +66,10 @@ func NewStateOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	}
 	// Pebble's point reads do not consult the filters of the last level.
 	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
+	// One goroutine flushes, and so limits a catch-up. A compaction soon replaces its tables.
+	compression := pebble.DBCompressionBalanced
+	compression.Levels[0] = sstable.NoCompression
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	return options
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	// One goroutine decodes up to entriesPerSlice entries, and one reads up to keysPerRead keys.
 	// Less work than that is not worth the start of a goroutine.
-	entriesPerSlice = 32
+	entriesPerSlice = 16
 	keysPerRead     = 320
 	// The first slice, for which the apply worker waits, reads ahead only from minReadAheadKeyCount keys.
 	minReadAheadKeyCount = 48

@@ -28,7 +28,7 @@ func PrepareCommand(command *pb.Command) *Command {
 		imported := &prepared.imports[index]
 		imported.Record, imported.err = core.UnpackRecord(packed[index])
 		if imported.err == nil {
-			imported.value, imported.err = encodeRecord(imported.Record, command.GetTime())
+			imported.value, imported.err = encodeRecord(imported.Record, command.GetTime(), false)
 		}
 	}
 	return prepared

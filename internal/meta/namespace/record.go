@@ -47,11 +47,12 @@ func (v *View) assembleInlineData(chunk inlineChunk, recordData []byte) []byte {
 
 // encodeRecord returns the stored form of record. Inline bytes are stored once,
 // in tableInline, so deleting them there also removes them from the retained stream.
-func encodeRecord(record *pb.Record, applyTime int64) (value []byte, err error) {
+// hasCachedSizes means that no part of record has changed since proto.Size last measured it.
+func encodeRecord(record *pb.Record, applyTime int64, hasCachedSizes bool) (value []byte, err error) {
 	value = make([]byte, recordHeaderSize, recordHeaderSize+len(record.GetBody()))
 	if len(record.GetBody()) > 0 {
 		value = append(value, record.Body...)
-	} else if value, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend(value, &pb.Record{
+	} else if value, err = (proto.MarshalOptions{Deterministic: true, UseCachedSize: hasCachedSizes}).MarshalAppend(value, &pb.Record{
 		Format: record.Format, Site: record.Site, Position: record.Position, Dependencies: record.Dependencies, Time: record.Time,
 		PreviousHash: record.PreviousHash, Effects: record.Effects, Events: record.Events, Origin: record.Origin,
 		DeferredCopyCount: record.DeferredCopyCount, Author: record.Author,
@@ -77,7 +78,7 @@ func (t *transaction) emitRecord(record *pb.Record) {
 	site, vector := t.machine.site, t.machine.vector
 	record.Format, record.Site, record.Position = max(record.Format, t.loadSettings().Format), uint32(site), vector.Get(site)+1
 	record.Dependencies, record.Time, record.PreviousHash = vector, t.now, t.getHeadHash(site)
-	value, err := encodeRecord(record, t.now)
+	value, err := encodeRecord(record, t.now, t.hasClusterVersion(core.ClusterVersion4)) // runPlan has checked its size.
 	if t.recordError(err); err == nil {
 		attachStoredFields(record, value)
 		t.applyRecord(record, value)

@@ -16,7 +16,7 @@ const (
 	// resendSize covers the records of an election at the peak rate.
 	resendSize = 4 * segmentSize
 	// maxImportsInFlight bounds how long a local commit queues behind a catch-up.
-	maxImportsInFlight = 28
+	maxImportsInFlight = 32
 	// acknowledgingSiteCount is how many of a site's nearest peers acknowledge each import of its
 	// records. If they all fail, the heartbeats of the others report the same positions.
 	acknowledgingSiteCount = 2
