@@ -28,17 +28,16 @@ const (
 type cachedTree struct {
 	id     uint64
 	parent *cachedTree
-	// The tree's true totals are totals plus the pending changes of itself and of all trees below it. A move preserves that.
-	totals, pending totals
-	// isDirty and isPending tell whether usageCache.dirtyTrees and usageCache.pendingTrees have the tree.
-	isDirty, isPending bool
+	totals totals
+	// isDirty tells whether usageCache.dirtyTrees has the tree.
+	isDirty bool
 }
 
 // usageCache lets a batch write each directory's totals once. A planner reads them here.
 type usageCache struct {
-	trees                    map[uint64]*cachedTree
-	dirtyTrees, pendingTrees []*cachedTree
-	scratch                  totals
+	trees      map[uint64]*cachedTree
+	dirtyTrees []*cachedTree
+	scratch    totals
 }
 
 // directoryPosition is the part of a directory's inode on which the totals depend.
@@ -47,29 +46,14 @@ type directoryPosition struct {
 	isLinked bool
 }
 
-// addToAncestry adds sign, 1 or -1, times delta to tree, which may be nil, and its ancestors.
+// addToAncestry adds sign, 1 or -1, times delta to tree and its ancestors.
 func (c *usageCache) addToAncestry(tree *cachedTree, delta totals, sign int64) {
-	if tree == nil {
-		return
-	}
-	tree.pending.addTotals(delta, sign)
-	if !tree.isPending {
-		tree.isPending, c.pendingTrees = true, append(c.pendingTrees, tree)
-	}
-}
-
-// propagateChanges moves all pending changes up one level at a time, so an ancestor adds the sum of many files' changes at once.
-func (c *usageCache) propagateChanges() {
-	for index := 0; index < len(c.pendingTrees); index++ {
-		tree := c.pendingTrees[index]
-		tree.totals.addTotals(tree.pending, 1)
-		c.addToAncestry(tree.parent, tree.pending, 1)
-		tree.pending, tree.isPending, c.pendingTrees[index] = tree.pending[:0], false, nil
+	for ; tree != nil; tree = tree.parent {
+		tree.totals.addTotals(delta, sign)
 		if !tree.isDirty {
 			tree.isDirty, c.dirtyTrees = true, append(c.dirtyTrees, tree)
 		}
 	}
-	c.pendingTrees = c.pendingTrees[:0]
 }
 
 // getUsageCursor returns zero until the backfill begins.
@@ -106,7 +90,6 @@ func (v *View) readTotals(id uint64) (stored totals) {
 func (v *View) getTotals(id uint64) totals {
 	if v.usage != nil {
 		if tree := v.usage.trees[id]; tree != nil {
-			v.usage.propagateChanges()
 			return tree.totals
 		}
 	}
@@ -214,7 +197,6 @@ func (t *transaction) finishUsageChanges() {
 
 // flushUsage stores the totals that have changed. A directory with nothing below it has no key.
 func (t *transaction) flushUsage() {
-	t.usage.propagateChanges()
 	for _, tree := range t.usage.dirtyTrees {
 		tree.isDirty = false
 		t.machine.encodeBuffer = tree.totals.appendEncoding(t.machine.encodeBuffer[:0])
