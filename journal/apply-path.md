@@ -89,24 +89,41 @@ A wrong guess: the pipeline doubled the replica's rate, so it should have double
 changed inode, and written there. Replicas end their batches at different entries, so a planner must read such a value from memory, as `findLease` does.
 `TestStoredBytesDoNotDependOnBatches` checks that.
 
+## Multiplexed mutations
+
+While a connection has 16 mutations in progress, they share one stream in batches, from the client to its replica and from there to the leader. An interceptor does that, so
+failover and the test for a send in doubt are unchanged. A server that lacks the stream refuses it before any call has been sent.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| Multiplexing, one run on 4 busy cores | CPU µs per commit: the client; the leader; its two followers together | 363; 315; 450 | 330; 284; 409 |
+| Encoding a record reuses the sizes from the check of its length | µs in `size`, on the apply goroutine | 2.5 | 0.65 |
+| Slots allow a queue of 200 ms. Measured with 6,000 fixed slots, one run on 32 busy cores | Commits/s; publish p99, ms | 14,400; 602 | 16,800; 559 |
+| A relay neither checks the mutation nor starts a goroutine; slices of 16 entries | Not measured alone | | |
+
+The wrong guess was that unary calls were a fifth of all CPU time. They were a tenth: most of what the profile showed below them was protobuf, and the
+garbage collector's assists, which fall on whatever allocates.
+
+The slots had capped the rate with 3 cores in 10 idle. Batches and syncs at both sites double a commit's latency before anything is saturated, and the limit took that for a queue.
+
 ## What stands in the way
 
-**30,000 commits a second.** One replica applies 47,000 a second on 5 quiet cores, at 21 µs each. But at 18,400 a second the processes together used 23 of the 32 cores, or 1,250 µs per commit:
+**30,000 commits a second.** Two limits lie below it. These figures are from the run with 6,000 slots, at 17,700 commits a second.
+
+1. The origin's apply goroutine was 87% busy, which is 49 µs per commit. It computed for 34 µs: planning 13, encoding and hashing the record 7, its effects 7, and encoding inodes 3.
+   It waited 8 µs for reads. The target allows 33 µs in all.
+2. The processes together used 1,200 µs per commit, so 30,000 a second would need 36 cores, and separate machines were not measured.
 
 | Process | CPU µs per commit | Largest parts |
 | --- | --- | --- |
-| The Go client | 295 | Not profiled |
-| The leader | 285 | A unary gRPC call per save; apply 35, compaction 26, the placement feed 21 |
-| Each of two followers | 215 | Relaying, lookups, apply 35, compaction 29 |
-| The other site's three voters | 230 together | Apply, compaction and the feed |
+| The Go client | 297 | A third is garbage collection, mostly of the stacks of 8,000 goroutines; three queries per save |
+| The leader | 272 | Apply, protobuf, compaction, the placement feed |
+| Its two followers | 364 together | Apply, relaying, lookups, compaction |
+| The other site's three voters | 272 together | Apply, compaction and the feed |
 
-30,000 a second would need 37 cores. On one machine the next step is to batch mutations on one stream, as lookups are. Separate machines were not measured.
-On the busy host 8 cores stayed idle, and a command took 64 to 69 ms from its proposal to its application, against 14 ms at the importing site. So the origin's apply
-stage still queues, although it computes for only half of the time. Waiting for the first reads of each batch was the suspect. Starting them during the previous batch
-changed nothing in `BenchmarkApplyCommits` (47,900 and 47,000 before; 49,700 and 46,700 after), was not measured on whole sites, and was not kept.
+Protobuf is about a fifth of all that, and two fifths of the apply goroutine's time. Generated coders are the next step, but they must produce the same bytes as the
+release's library for as long as a group has replicas of both builds, since each hashes the record itself.
 
-**200,000 records a second.** At 115,000 the recipient's apply goroutine was 80% busy, at 7 µs per record. No part dominates: allocation is a quarter, and encoding a sixth. The commit
-goroutine needs about 6 µs. So the design ends near 140,000, and Pebble's memtable alone near 160,000. A day's 60 million records take about 9 minutes (computed). Five minutes
-need a catch-up that ingests sorted tables of the net change.
+**200,000 records a second.** See [catch-up.md](catch-up.md#precomputed-creations).
 
 A namespace larger than memory was not measured. Reads ahead should then overlap their waits for the disk, 8 to 16 at a time.

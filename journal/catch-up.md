@@ -43,6 +43,60 @@ That is about 78,000 records a second in both, so a day's 60 million records tak
 The wrong guess was that the serial work would fall by what was moved. The verification was the first to touch each record after another core had decoded it; the likely explanation is that the
 cache misses moved to the effects. The apply goroutine needs about 10 µs per record, and 200,000 a second allow 5. No tuning of this design reaches that.
 
+## Precomputed creations
+
+A catch-up has four serial stages at the recipient, and 200,000 records a second allow each 5 µs. At 65,000 a second on a busy host they took:
+
+| Stage | µs per record | Lower bound |
+| --- | --- | --- |
+| The engine: inbox and proposal | 5 | About 1, for a map entry and a copy |
+| The apply goroutine | 14 | About 1: the hash chain, the parent and the lease |
+| Sorting and the memtable | 9 | Pebble's skiplist, about 0.5 for each of 7 to 9 keys |
+| The flush | 5 | Pebble's table writer, the same |
+
+So the apply goroutine was only the first limit.
+
+| Option | Verdict |
+| --- | --- |
+| Partition a command's records by inode, and apply the parts in parallel | Not built. It covers every kind of record, but names, a directory's history and the garbage queue are shared, and each needs a merge rule of its own |
+| Ingest each batch as sorted tables | Not built. It removes the memtable and the flush, but each batch needs syncs and adds a sublevel to L0, so batches would take 100 ms or more, with local commits behind them |
+| Apply what needs no state while decoding | Chosen |
+
+A record that creates a file reads nothing but the settings, the parent and the lease. The decoding goroutine applies its other effects with the usual code, to a state whose
+reads all fail. An effect that later needs the state therefore falls back to the serial path, and cannot store a wrong value. The apply goroutine checks that the settings are still the
+assumed ones, copies the writes, and updates the parent, the totals and the lease. Unlike the earlier attempts, it then hardly touches the decoded record.
+**Renames, removals, overwrites and expiries still take the serial path**, and a backlog of those was not measured.
+
+`TestStoredBytesDoNotDependOnPrecomputation` compares the stores of replicas that precompute everything, nothing, and a random part from older settings.
+
+These are CPU µs per record of the functions that each change affects, from profiles of `BenchmarkApplyImports -shots 1000` on 4 busy cores, two alternating runs each.
+Rows marked * are sums over the benchmark's origin and its importer. The changes were in one build, so only the functions separate them.
+
+| Change | Functions | Before | After |
+| --- | --- | --- | --- |
+| Precomputation | `importRecords`, on the apply goroutine | 11.8; 11.0 | 3.0; 3.3 |
+| | `Precompute`, in parallel | | 10.0; 8.4 |
+| The write log hashes a key when it is added, and probes linearly | `findWrite` * | 5.2; 5.4 | 2.5; 3.1 |
+| Tables are sorted apart and concurrently, during the previous commit | `WriteTo` * | 7.5; 7.2 | 6.1; 4.6 |
+| Batches of 2 MiB instead of 256 KiB, in which more writes replace each other | The memtable * | 22.5; 22.2 | 18.1; 18.2 |
+| The same, and no compression in L0 | The flush * | 11.9; 11.6 | 9.6; 9.8 |
+| | Compaction * | 32.0; 32.2 | 23.6; 23.1 |
+| Totals go up one level at a time, once per batch (67d8e2af). **Removed** | Their sums and writes * | 3.3; 3.8 | 3.8; 3.4 |
+| All | Records/s | 45,900; 49,000 | 66,900; 75,200 |
+
+Entries are also decoded from the moment that Raft commits them, and 32 imports are in flight instead of 12. Those two were measured only with the rest.
+
+Three sites of one voter on 32 virtual cores then caught up 1,500,000 new files under 667 commits a second, after a cut of over a minute. The host withheld about 3 cores.
+The later backlog was written with four times as many saves in progress. The rate is the slope of one stream's backlog, divided by that stream's share. Times include reconnecting, and the backlog is sampled once a second.
+
+| Build | Catch-up, s | Records/s | Busy: the engine; the apply goroutine; the commit goroutine; the flush |
+| --- | --- | --- | --- |
+| Before (9956fd92), one run | 27.7 | About 65,000 | 32%; 90%; 60%; 34% |
+| Precomputation, with batches of 1 MiB and a compressed L0 (bda6aa00), one run | 12.9 | About 175,000 | 61%; 45%; 96%; 85% |
+
+**Pebble now limits the rate**: its memtable takes one batch at a time, and one goroutine flushes. Splitting a batch would let a flush store half of it.
+A publish from the returning site took 678 ms at the median and 1.4 s at worst meanwhile.
+
 ## What a catch-up in one step needs
 
 It was designed, and not built.
@@ -55,4 +109,3 @@ It was designed, and not built.
 4. **The records too.** `watch`, placement and third sites read the stream, so its 450 bytes per record cross the link in addition. At 1 Gbit/s the records alone allow 280,000 a second, and both together perhaps half of that before compression.
 
 [deletion-in-a-cut.md](deletion-in-a-cut.md) gets its safety without that step. The step would remove its price, the refusal of deleted versions during the catch-up.
-The alternative for the rate alone is to apply the effects of different inodes in parallel, and only those on shared keys in order.

@@ -70,6 +70,22 @@ The guess was that many directories would be the costly case, since a batch then
 a large part. The two were not measured apart. A number per machine in place of its name would shrink that.
 The rates of whole sites were not measured.
 
+An import now computes a new file's charge [off the apply goroutine](catch-up.md#precomputed-creations). Passing the sums up one level at a time gained nothing.
+
+The main job ran on 32 cores, with six sites, four mounts each and `bench deliver --duration 15s`. "Without" is the same binary with the totals and authors disabled by a patch.
+"With" adds a quota on the root, and a snapshot of the job's tree every 5 s, which is 720 times an hourly schedule. No read was wrong.
+
+| | Stolen CPU time, s | Frames a minute | Publish p50, ms | p99, ms | Cores: meta; all |
+| --- | --- | --- | --- | --- | --- |
+| Without | 16.9 | 28,513 | 389 | 776 | 7.4; 24.1 |
+| With | 4.5 | 36,671 | 333 | 612 | 9.2; 23.2 |
+| With | 13.5 | 35,925 | 336 | 617 | 9.0; 22.7 |
+| Without | 4.4 | 38,879 | 320 | 571 | 8.8; 23.2 |
+| Without | 2.7 | 38,892 | 320 | 560 | 8.8; 23.3 |
+| With | 0.9 | 38,813 | 326 | 611 | 9.4; 23.6 |
+
+Between the three runs that reached the rate, the cost is 1.5% of all CPU time, 7% of the meta nodes', 2% of p50 and 8% of p99. **So p99 misses the 5% at that schedule**, from 300 publishes a run.
+
 `statfs` first passed a barrier at every call, to show a new quota at once. That slowed programs that call it for every file, even without quotas.
 While no quota exists it now passes at most one in 5 ms.
 
