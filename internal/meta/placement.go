@@ -12,7 +12,10 @@ func (s *server) newPlacement() *placement.Service {
 	return placement.New(placement.Options{
 		Endpoint: s.endpoint,
 		View: func(read func(*namespace.View) error) error {
-			return s.readLocal(func(view *namespace.View, _ uint64) error { return read(view) })
+			return s.readLocal(func(view *namespace.View, _ uint64) error {
+				view.StartPrefetch = s.state.prefetcher.startPrefetch
+				return read(view)
+			})
 		},
 		CheckLeader: func(ctx context.Context) error {
 			if _, err := s.getLeaseTable(); err != nil {

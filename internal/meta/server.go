@@ -94,6 +94,7 @@ func (s *server) runServer(ctx context.Context) error {
 		func() { s.replicator.Run(ctx) },
 		func() { s.replicator.GetArchive().WatchConfiguration(ctx) },
 		func() { s.stamps.Run(ctx) },
+		func() { s.state.prefetcher.runWorkers(ctx, s.group, chooseBlockCacheSize(s.node)) },
 		func() { s.storeClusterID(ctx) },
 		func() { s.removeDivergedDirectories(ctx) },
 		func() { s.group.RunWhileLeader(ctx, s.stamps.RunAsLeader) },
@@ -119,7 +120,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s := &server{
 		endpoint:     endpoint,
 		node:         node,
-		state:        &stateMachine{machine: namespace.NewMachine(node.Site), onClusterVersion: endpoint.SetClusterVersion},
+		state:        &stateMachine{machine: namespace.NewMachine(node.Site), prefetcher: newPrefetcher(), onClusterVersion: endpoint.SetClusterVersion},
 		auditLog:     &auditLog{path: filepath.Join(node.DataDirectory, "audit.log")},
 		inlineBudget: newInlineBudget(),
 	}

@@ -18,6 +18,7 @@ import (
 // state that follows it on every replica.
 type stateMachine struct {
 	machine      *namespace.Machine
+	prefetcher   *prefetcher // May be nil.
 	directoryLog directoryLog
 	siteState    atomic.Pointer[pb.SiteState]
 	summary      atomic.Pointer[namespace.Summary]
@@ -37,6 +38,7 @@ func (m *stateMachine) Decode(data []byte) (consensus.Command, error) {
 		return consensus.Command{}, fmt.Errorf("decode the command: %w", err)
 	}
 	prepared := namespace.PrepareCommand(command)
+	m.prefetcher.prefetchCommand(prepared)
 	if len(command.GetImport().GetRecords()) >= minPrecomputedRecordCount {
 		m.machine.Precompute(prepared)
 	}

@@ -35,14 +35,18 @@ type Expiry struct {
 func (v *View) ListExpiries(after Expiry, dueTime int64, limit int) ([]Expiry, error) {
 	start := getNextKey(makeExpiryKey(after.Time, uint64(after.Inode), after.VersionNumber))
 	pairs := v.scanRange(start, makeExpiryKey(dueTime, math.MaxUint64, 0))
-	return finishRead(v, collectPage(pairs, limit, func(key, _ []byte) Expiry {
-		node, versionNumber := v.loadInode(getKeyNumber(key, 1)), getKeyNumber(key, 2)
-		startTime, _, _ := v.findRetention(node, versionNumber)
-		return Expiry{
-			Time: int64(getKeyNumber(key, 0)), StartTime: startTime, Inode: core.InodeID(node.id), VersionNumber: versionNumber,
-			IsDeletion: node.isDeletionEntry(versionNumber), Owner: v.getObject(node).Owner,
-		}
-	}), nil)
+	page := collectPage(pairs, limit, func(key, _ []byte) Expiry {
+		expiry := Expiry{Time: int64(getKeyNumber(key, 0)), Inode: core.InodeID(getKeyNumber(key, 1)), VersionNumber: getKeyNumber(key, 2)}
+		v.requestRetention(expiry.Inode, expiry.VersionNumber)
+		return expiry
+	})
+	for index := range page {
+		expiry := &page[index]
+		node := v.loadInode(uint64(expiry.Inode))
+		expiry.StartTime, _, _ = v.findRetention(node, expiry.VersionNumber)
+		expiry.IsDeletion, expiry.Owner = node.isDeletionEntry(expiry.VersionNumber), v.getObject(node).Owner
+	}
+	return finishRead(v, page, nil)
 }
 
 // GetRetention returns how long the active policy keeps the entry of the expiry queue with id and versionNumber.

@@ -25,6 +25,8 @@ type View struct {
 	err    error
 	// AbridgesChunks is pb.Query.AbridgesChunks for the following reads.
 	AbridgesChunks bool
+	// StartPrefetch, unless nil, receives the files that ListExpiries is about to read. It must not block.
+	StartPrefetch func(Prefetch)
 
 	// Loaded on first use.
 	settings    *pb.StoredSettings
