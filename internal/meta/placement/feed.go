@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/internal/policy"
@@ -14,14 +16,17 @@ import (
 )
 
 const (
-	feedPageBytes = 64 << 10
+	feedPageBytes = 256 << 10
+	// A feed that is behind divides the files of a page among readers.
+	maxFeedReaderCount    = 8
+	minFilesPerFeedReader = 32
 	// feedInterval lets a feed that has caught up process several records per snapshot.
 	feedInterval = 20 * time.Millisecond
 	// takeoverDelay merges the scans of a directory that renames keep borrowing and returning.
 	takeoverDelay = 2 * time.Second
 )
 
-// followChanges offers every inode that a record changes, in stream order, from the stored position.
+// followChanges offers every inode that a record changes, page by page, from the stored position.
 func (r *reconciler) followChanges(ctx context.Context) error {
 	defer feedLag.Set(0)
 	feed := changeFeed{reconciler: r, reconciledPolicy: &pb.PolicyEffect{}}
@@ -33,7 +38,11 @@ func (r *reconciler) followChanges(ctx context.Context) error {
 		if err := r.waitUntilApplied(ctx, func(applied core.Vector) bool { return !feed.vector.Covers(applied) }); err != nil {
 			return err
 		}
-		if err := r.options.View(feed.processPage); err != nil {
+		changedIDs, err := namespace.ReadView(r.options.View, feed.processPage)
+		if err == nil {
+			err = feed.offerInodes(changedIDs)
+		}
+		if err != nil {
 			return err
 		}
 		r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.FeedVector = feed.vector })
@@ -52,45 +61,58 @@ type changeFeed struct {
 	reconciledPolicy *pb.PolicyEffect
 }
 
-func (c *changeFeed) processPage(view *namespace.View) error {
+// processPage advances the feed's vector, which must not be stored before the files of the result have been offered.
+func (c *changeFeed) processPage(view *namespace.View) (changedIDs []core.InodeID, err error) {
 	records, err := view.GetRecordsAfter(c.vector, feedPageBytes, 0)
 	if core.GetKind(err) == core.KindCursorExpired {
-		return c.skipTrimmedRecords(view)
+		return nil, c.skipTrimmedRecords(view)
 	}
-	reader, readerErr := newFileReader(view, nil)
 	applied, vectorErr := view.GetVector()
-	if err := cmp.Or(err, readerErr, vectorErr); err != nil {
-		return err
+	if err := cmp.Or(err, vectorErr); err != nil {
+		return nil, err
 	}
-	var pageIDs []core.InodeID
+	isListed, now := map[core.InodeID]bool{}, time.Now().UnixNano()
 	for _, record := range records {
-		pageIDs = append(pageIDs, namespace.ListChangedInodes(record)...)
-	}
-	view.PreloadInodes(pageIDs)
-	isOffered := map[core.InodeID]bool{}
-	for _, record := range records {
-		if err := c.scheduleScans(record, reader); err != nil {
-			return err
+		if err := c.scheduleScans(record, now); err != nil {
+			return nil, err
 		}
 		c.countSavedVersions(record)
 		for _, id := range namespace.ListChangedInodes(record) {
-			if isOffered[id] {
-				continue
-			}
-			isOffered[id] = true
-			f, err := reader.readFile(id)
-			if err != nil {
-				return err
-			}
-			if f != nil {
-				c.offerFile(f, 0)
+			if !isListed[id] {
+				isListed[id], changedIDs = true, append(changedIDs, id)
 			}
 		}
 		c.vector = c.vector.With(core.SiteID(record.GetSite()), record.GetPosition())
 	}
 	c.hasMoreRecords = len(records) > 0 && !c.vector.Covers(applied)
 	c.recordLag(applied)
-	return nil
+	return changedIDs, nil
+}
+
+// offerInodes reads ids in their present state, which is that of their page or later. Only a backlog uses several processors.
+func (c *changeFeed) offerInodes(ids []core.InodeID) error {
+	if !c.hasMoreRecords {
+		return c.offerInOrder(ids)
+	}
+	var readers errgroup.Group
+	for part := range slices.Chunk(ids, max(minFilesPerFeedReader, (len(ids)+maxFeedReaderCount-1)/maxFeedReaderCount)) {
+		readers.Go(func() error { return c.offerInOrder(part) })
+	}
+	return readers.Wait()
+}
+
+func (c *changeFeed) offerInOrder(ids []core.InodeID) error {
+	return c.options.View(func(view *namespace.View) error {
+		reader, err := newFileReader(view, nil)
+		view.PreloadInodes(ids)
+		for index := 0; err == nil && index < len(ids); index++ {
+			var f *file
+			if f, err = reader.readFile(ids[index]); err == nil && f != nil {
+				c.offerFile(f, 0)
+			}
+		}
+		return err
+	})
 }
 
 func (c *changeFeed) recordLag(applied core.Vector) {
@@ -110,7 +132,7 @@ func (c *changeFeed) countSavedVersions(record *pb.Record) {
 }
 
 // scheduleScans handles the changes of record that affect more than the inodes that it names.
-func (c *changeFeed) scheduleScans(record *pb.Record, reader fileReader) error {
+func (c *changeFeed) scheduleScans(record *pb.Record, now int64) error {
 	for _, event := range record.GetEvents() {
 		if event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED && event.GetFileType() == pb.FileType_FILE_TYPE_DIRECTORY {
 			c.store.scheduleTask(tableSubtree, 0, newTreeTask(core.InodeID(event.GetInode()), nil))
@@ -119,7 +141,7 @@ func (c *changeFeed) scheduleScans(record *pb.Record, reader fileReader) error {
 	for _, effect := range record.GetEffects() {
 		if change := effect.GetSetOwner(); core.SiteID(change.GetOwner()) == c.site && change.GetHome() == 0 {
 			// The previous owner may have left drops undone.
-			c.store.scheduleTask(tableTimer, roundDueTime(reader.now+int64(takeoverDelay), reader.now), newDirectoryTask(core.InodeID(effect.GetInode())))
+			c.store.scheduleTask(tableTimer, roundDueTime(now+int64(takeoverDelay), now), newDirectoryTask(core.InodeID(effect.GetInode())))
 		}
 		if change := effect.GetSetPolicy(); change != nil {
 			if err := c.schedulePolicyScan(change); err != nil {
