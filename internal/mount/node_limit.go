@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
 )
 
 // The kernel forgets a node only when the machine is short of memory, and its own share of a node is smaller than the
@@ -17,8 +18,11 @@ import (
 // does what it would under memory pressure. See journal/mount-memory.md.
 
 const (
-	// maxNodeCount is the number of nodes above which some are pruned. Each costs about 3 KB of resident memory.
+	// Nodes are pruned above maxNodeCount, and above maxNodeMemory bytes of heap, which take twice as much resident memory.
 	maxNodeCount  = 200_000
+	maxNodeMemory = 256 << 20
+	// nodeOverhead is the heap of a node and of its keys, without its inode.
+	nodeOverhead  = 1000
 	pruneInterval = 250 * time.Millisecond
 	// pruneBatchSize nodes are selected at a time, as the oldest of pruneSampleSize. That bounds the time under the mutex.
 	pruneBatchSize  = 256
@@ -27,12 +31,44 @@ const (
 
 // limitNodeCount returns once ctx ends, or the kernel refuses a notification. One before Linux 6.18 does.
 func (fs *fileSystem) limitNodeCount(ctx context.Context) {
+	var limit nodeLimit
 	for core.Sleep(ctx, pruneInterval) == nil {
-		if status := cmp.Or(fs.pruneNodes(maxNodeCount, fs.server.PruneNotify), fs.pruneSnapshotNodes()); !status.Ok() {
+		fs.runLocked(func() { limit.updateLocked(fs) })
+		if status := cmp.Or(fs.pruneNodes(limit.maxCount, fs.server.PruneNotify), fs.pruneSnapshotNodes()); !status.Ok() {
 			slog.Warn("cannot prune nodes; the kernel will forget them when memory is short", "max_node_count", maxNodeCount, "status", status)
 			return
 		}
 	}
+}
+
+// nodeLimit is the number of nodes that fit into maxNodeMemory, at the mean size of a random sample.
+type nodeLimit struct {
+	maxCount int
+	useCount uint64 // Of the file system at the sample, so that an idle mount takes none.
+}
+
+func (l *nodeLimit) updateLocked(fs *fileSystem) {
+	if l.maxCount != 0 && l.useCount == fs.useCount {
+		return
+	}
+	sample, byteCount := fs.sampleNodesLocked(), 1
+	for _, n := range sample {
+		byteCount += nodeOverhead + fsclient.EstimateInodeMemory(n.attributes)
+		if n.entry != nil && n.entry.Inode != n.attributes {
+			byteCount += fsclient.EstimateInodeMemory(n.entry.Inode)
+		}
+	}
+	l.maxCount, l.useCount = min(maxNodeCount, maxNodeMemory*len(sample)/byteCount), fs.useCount
+}
+
+func (fs *fileSystem) sampleNodesLocked() []*node {
+	sample := make([]*node, 0, min(len(fs.nodes), pruneSampleSize))
+	for _, n := range fs.nodes {
+		if sample = append(sample, n); len(sample) == pruneSampleSize {
+			break
+		}
+	}
+	return sample
 }
 
 // pruneNodes passes as many nodes to prune as exceed maxCount. Their FORGET requests follow.
@@ -53,15 +89,9 @@ func (fs *fileSystem) pruneNodes(maxCount int, prune func(nodeIDs []uint64) fuse
 
 // selectOldNodes returns up to count nodes of a random sample. They count as used, so those that the kernel keeps do not crowd out the others.
 func (fs *fileSystem) selectOldNodes(count int) (nodeIDs []uint64) {
-	sample := make([]*node, 0, pruneSampleSize)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	for _, n := range fs.nodes {
-		if sample = append(sample, n); len(sample) == pruneSampleSize {
-			break
-		}
-	}
-	sample = slices.DeleteFunc(sample, func(n *node) bool { return n.id == fuse.FUSE_ROOT_ID || n.open != nil })
+	sample := slices.DeleteFunc(fs.sampleNodesLocked(), func(n *node) bool { return n.id == fuse.FUSE_ROOT_ID || n.open != nil })
 	slices.SortFunc(sample, func(a, b *node) int { return cmp.Compare(a.lastUse, b.lastUse) })
 	for _, n := range sample[:min(count, len(sample))] {
 		fs.markUsedLocked(n)

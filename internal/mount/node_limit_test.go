@@ -52,3 +52,19 @@ func TestNodesThatTheKernelKeepsDoNotStopPruning(t *testing.T) {
 	}
 	require.Len(t, fs.nodes, maxCount)
 }
+
+func TestNodeLimitFollowsTheSizeOfTheNodes(t *testing.T) {
+	var limit nodeLimit
+	fs := newNodeTable(2 * pruneSampleSize)
+	limit.updateLocked(fs)
+	require.Greater(t, limit.maxCount, maxNodeCount/2)
+
+	for _, chunks := range [][]*pb.Chunk{{{InlineData: make([]byte, core.MaxInlineSize)}}, make([]*pb.Chunk, 500)} {
+		for _, n := range fs.nodes {
+			n.entry.Inode.Version = &pb.Version{Chunks: chunks}
+			fs.markUsedLocked(n)
+		}
+		limit.updateLocked(fs)
+		require.InEpsilon(t, maxNodeMemory/core.MaxInlineSize, limit.maxCount, 0.2)
+	}
+}
