@@ -85,3 +85,30 @@ The buffer pool changed nothing in the volumes and mounts, which alone handle fr
   on an existing file, so that was not built.
 - An idle six-site cluster used 2.3 cores before these changes, mostly waking for heartbeats. Only the replication tick
   was slowed; longer heartbeat intervals would lengthen failover.
+
+## Half the cores
+
+The target is half of 7.3, 5.9 and 4.8 cores for meta nodes, mounts and volumes on six sites, and a publish p99 of at most 150 ms over its floor. **Both are missed.**
+These are single runs of `bench deliver --mounts 4 --duration 15s` on tmpfs and 32 virtual cores, with every server profiled for 3 s. 846fced was not run beside them, so they
+do not tell whether the rise is the code's or the machine's.
+
+| Commit | Cores: meta, mounts, volumes | Publish p99 over its floor |
+| --- | --- | --- |
+| 12651e00 | 9.1, 8.2, 7.3 | 200 ms |
+| The same with the feed's readers and the limit on a mount's memory | 9.6, 7.9, 6.2 | 186 ms |
+
+The machine was 85 to 87% busy, over a third of the time in the kernel, and made 343,000 to 373,000 context switches a second: over 500 for each frame.
+
+| Share of the profile | Meta nodes | Volumes |
+| --- | --- | --- |
+| System calls, other than futex | 14 to 15% | 28 to 37% |
+| The Go scheduler, with its wakeups | 13% | 9 to 12% |
+| Applying the log | 14 to 16% | |
+| Answering lookups | 8 to 10% | |
+| Searches of Pebble's memtables, within the two rows above and the feed | 14 to 15% | 1% |
+| Allocation | 9 to 10% | 4 to 5% |
+| Placement's feed | 4% | |
+| TLS | 2% | 10% |
+
+No item is near a half, and [earlier attempts](message-cost.md#failures) on the scheduler gained 5 to 25% at a cost in latency. Halving needs fewer messages per frame. Of the slowest
+publishes' 535 ms, 435 are replication and the WAN, and 68 are the create and the rename at the mount.

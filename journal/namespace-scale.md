@@ -92,3 +92,41 @@ run, of c532444, kept the frames on a disk and accounted for the memory every 20
 The join took 344 s, a kill at half included. The link was full except around the kill, and for a minute from 22 GB on, when it carried 71 to 85 MB/s and
 the sender used 4 cores. Listings, sizes and times along 36 random paths were then equal at the new site and the source. None of 6,600 publishes failed.
 Placement logged unmet objectives throughout, because the tree's chunks have no bytes.
+
+## Commits on a namespace that exceeds the cache
+
+The target is ten times the peak on a billion files of four chunks, within 1.3 times an empty namespace. Such a file takes 308 to 315 bytes, so a billion take
+310 GB and fit on no disk that we had. `bench namespace --files 30000000 --chunks 4 --phases commits --memory-limit 2GiB --evict --keep-versions 5s --round 15s --rate 3000`
+has 9.5 GB behind a block cache of 512 MiB, the share that a cache of 16 GiB has of a billion files. It drops the tables' pages from the kernel's cache twice a second. Go clients
+look up and commit 6,667 files a second in 500 random directories at a time. Half replace a loaded file.
+
+The loader now writes the totals of directories. It had left them to the backfill, which takes half of the apply goroutine until it has read every inode.
+
+**The problem.** Read-ahead predicts a name, an inode and the new chunks. A replacement also scans the old extents and reads their chunks, and an expiry scans
+versions and extents. Those reads were on the apply goroutine, one after another.
+
+| Option | Verdict |
+| --- | --- |
+| Skip the chunk index for an extent without a birth version | Rejected by reading: an append may name a current chunk again |
+| More keys in the read-ahead | Not built. It makes point reads, which skip levels by their filters, while a scan reads a block of every level |
+| Repeat the reads on 32 goroutines when a command is decoded, only to fill the block cache | Chosen. It is off while the state fits into the cache |
+
+Three sites of three voters shared 32 virtual cores and one disk. Each row is one run, and in each the machine was 77 to 86% busy or withheld, so the rate is the
+machine's limit and the latencies are queues.
+
+| Files | Prefetch | Commits/s | CPU per commit, nine nodes | The apply goroutine's share; the prefetcher's | Largest node |
+| --- | --- | --- | --- | --- | --- |
+| 1 million | No | 4,124 | 4.1 ms | 41% | 1,531 MiB |
+| 1 million | Built in | 4,323 | 4.0 ms | 38%; none | 1,646 MiB |
+| 30 million | No | 1,807 | 5.5 ms | 48% | 1,790 MiB |
+| 30 million | Yes | 3,190 | 5.4 ms | 26%; 29% | 1,630 MiB |
+
+The host withheld 22% of the CPU in the third run and 5% in the fourth, so their rates overstate the gain. The shares are from profiles of 3 s at one site. They show that
+the apply goroutine's work per commit is back at that of the small namespace, about 160 µs. Memory stayed within the limit.
+
+**The target is missed:** the large namespace costs 1.35 times the CPU, and gave 1.36 times less. The difference is the prefetcher's reads, of which the disk's
+blocks and their decompression are a quarter; the rest repeats seeks that the apply goroutine makes again. Neither namespace reached 6,667 a second, for at 160 µs one goroutine
+applies 6,000 such commits with their expiries. Handing the prefetched extents to the apply goroutine would lower both costs, and was not built.
+
+Not measured: compactions into the last level, since a run writes too little, and a tree with data in every level. The loaded chunks have no bytes, so a
+background audit keeps the volumes busy in every run.
