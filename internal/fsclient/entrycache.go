@@ -7,7 +7,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
@@ -16,7 +15,7 @@ import (
 
 const (
 	maxCachedEntryCount = 1 << 15
-	// maxCachedEntryBytes bounds the inline data and chunk lists of all cached entries.
+	// maxCachedEntryBytes bounds the heap of all cached entries, with their inline data and chunk lists.
 	maxCachedEntryBytes = 64 << 20
 	// MinIdleDuration is how long an inode must be unchanged before a delegation is requested, so that recalls stay rare.
 	MinIdleDuration = 5 * time.Second
@@ -130,7 +129,7 @@ func (c *EntryCache) storeAnswer(link Link, pending cachedEntry, entry *Entry, e
 		if pending.entry == nil || pending.entry.ID() != entry.ID() {
 			pending.inodeGrant = nil
 		}
-		pending.entry, pending.byteCount = entry, proto.Size(entry.Inode)
+		pending.entry, pending.byteCount = entry, EstimateInodeMemory(entry.Inode)
 		c.storeEntry(link, pending)
 	}
 }
