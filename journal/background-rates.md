@@ -17,3 +17,28 @@ was due ([the run](namespace-scale.md#commits-on-a-namespace-that-exceeds-the-ca
 
 Every site's feed reads every changed file, also where no rule concerns that site: 5 to 8% of the meta nodes' CPU time in that run.
 Deciding from the record alone was not built.
+
+## On separate machines
+
+One run of ed54b337, which has the change to expiry but not that to the feed, on 92 machines of 4 cores; `lon`'s voters had 8. 128 kernel mounts saved frames of 8 KB. No read was wrong.
+
+| Offered, files/min | Saves that missed 20 s | Publish p50, p99 | Most records behind the feed | Most files queued for placement | Latest expiry |
+| --- | --- | --- | --- | --- | --- |
+| 200,000, for 30 s | None | 462, 1,680 ms | 997 | 0 | 0.7 s |
+| 400,000, for 60 s | 25% | 706 ms, 42 s | 1,707 | 0 | 1.0 s |
+| The same with a third location | 30% | 760 ms, 41 s | 2,355 | 9,114, then 1,719 | 1.0 s |
+
+**The target is missed, at the creates.** Placement and expiry kept up with what was saved, which was less than was offered. The second load's last saves overlapped the third, and
+one site's placement queue had not emptied 40 s after it, while late saves still arrived.
+
+The mean save spent 3 s in `open` and 0.26 s in `close`. The kernel serializes a mount's creates in one directory, and each needs a lookup, so 60 a second allow 17 ms for one.
+
+| `lon`'s meta nodes, at 400,000 | Cores | Idle | Mean read, with its barrier |
+| --- | --- | --- | --- |
+| The leader | 8 | 18% | |
+| Two followers | 8 | 42 and 46% | 12.5 and 12.9 ms |
+| Three read replicas | 4 | 18 to 22% | 26 to 42 ms |
+
+Half of the writers finished within 72 s, and the last after 202 s. We infer that those were the clients of the read replicas. One of these spent 0.64 cores applying and 0.5 compacting,
+so a barrier there waits for the apply goroutine. The slowest publishes had passed every server stage within a second, and then waited at their reader at `lon`.
+The plan now asks for 8 cores for the read replicas too; that was not run. A create that needs no lookup would remove the limit.

@@ -1,4 +1,5 @@
-# Ten times the peak's file rate, in frames of 8 KB, on 92 machines of 4 cores. real-peak.yaml explains the keys.
+# Ten times the peak's file rate, in frames of 8 KB, on 92 machines. real-peak.yaml explains the keys.
+# Give lon's voters and replicas 8 cores, and all others 4. With 4, the replicas delay every create (journal/background-rates.md).
 # Half of all saves replace a frame, whose version expires 5 s later.
 topology:
   sites: [lon, sof, mtl, van, mum, sel]
