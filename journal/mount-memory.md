@@ -20,6 +20,23 @@ The last run grew by 2 MiB in its last 20 s. The cost in CPU includes the FORGET
 The lower limit leaves room for files with chunk lists, which were not measured. With a limit of 4 nodes and a prune every 20 ms,
 nine groups of tests of `test/filesystem` passed, those of kernel caches, closes, locked drafts and concurrent name changes among them.
 
+## A limit in bytes
+
+The count was no bound: a node keeps its chunk list, at 140 bytes a chunk, and its inline bytes. So the limit is now also the number of nodes that fit into 256 MiB, at the
+mean size of a random sample of 1,024. A running total would have needed an update wherever a node's inode changes. The entry cache counted encoded bytes, a third of the decoded ones.
+
+`du` in 8 processes over a tree of `bench namespace --chunks N`, on four shared cores. Each row is one run.
+
+| Limit | Files; chunks of each | Nodes at the end | Peak resident memory |
+| --- | --- | --- | --- |
+| 200,000 nodes | 1.4 million; 4 | 199,997 | 948 MiB |
+| 256 MiB | 1.5 million; 4 | 139,087 | 758 MiB |
+| 200,000 nodes | 250,000; 64 | 200,825 | 3,616 MiB |
+| 256 MiB | The same | 26,931 and 26,713 | 1,075 and 1,088 MiB, in two runs |
+| With the entry cache's decoded bytes | The same | 27,457 | 889 MiB |
+
+Inline files were not measured. The nodes of snapshots are still limited only by their count.
+
 ## Options
 
 - **Invalidate entries, which every kernel supports.** Rejected by reading. That takes the parent's lock, makes a path that is in use show as deleted, and
