@@ -1,0 +1,76 @@
+# The cost of a write call
+
+The full minute of the peak was missed by its writers: a mount cost 9.9 CPU s/GB in OpenEXR's calls, and a writer whose host withheld half of its CPU fell behind ([real-peak.md](real-peak.md#the-minute-alone)).
+
+## The floor
+
+A FUSE server of 20 lines of C that discards the data, and one writer, on four cores of a busy Xeon VM with Linux 7.3. These are single runs, and only large ratios mean anything.
+
+| Server | µs per call of 4 KiB | Of 14.7 KB |
+| --- | --- | --- |
+| Through the page cache, one reader thread | 50 | 116 |
+| `FOPEN_DIRECT_IO`: one reader; two; 16 | 31; 66; 62 | 56; 57; 82 |
+| Direct, and one reader that polls | 19 | 26 |
+| Direct, with both processes on one core | 5.7 | 6.9 |
+
+**Nine tenths of a call are its two wake-ups,** each an interrupt to a halted virtual processor. The scheduler prefers an idle core for either, and a server cannot ask it not to.
+An unaligned call through the page cache pays twice, because the kernel ends a request after a page that it has not read.
+
+## What changed
+
+| Change | Why |
+| --- | --- |
+| A write-only open of an empty file gets `FOPEN_DIRECT_IO` | One request per call, and no page or copy. The saved version has another node, so no reader used those pages |
+| A request's context starts its timer when something first waits on it | 5% of the mount's profile |
+| Chunks use pooled memory, up to the socket | Each was a new, zeroed allocation |
+| Frames can use a sixteenth of the machine's memory, up to 1 GiB, before they spill | Spilling was 17% of a late writer's profile, and began when CPU was scarcest. A file's bytes past 128 MiB spill as before |
+
+Direct writes had been dropped once, because readers of the page cache got zeros ([draft-authorship.md](draft-authorship.md)). A later handle of the same draft can still fill that cache. The mount now records the
+range that may be cached, and a direct write into it drops the pages and waits for their readers before it returns. It also does what the kernel omits on this path: the save for `RWF_DSYNC`, and the removal of file capabilities.
+
+On an idle 32-vCPU AMD EPYC VM, three runs each in turn. The first rows are one process that writes three files of 64 MiB, without the close. The others are `bench bytepath --call-size 0 --bytes 6GB --duration 4s --mounts 8`.
+The first run of the first column was disturbed by its host, and is its worst.
+
+| | Before (04036e5) | These changes | Also the polling loop |
+| --- | --- | --- | --- |
+| Calls of 4 KiB, MB/s | 23 to 60 | 40 to 70 | 54 to 70 |
+| Of 14.7 KB | 57 to 105 | 111 to 187 | 157 to 191 |
+| Of 1 MiB | 219 to 671 | 668 to 858 | 703 to 767 |
+| OpenEXR's calls, MB/s | 579; 1,107; 1,252 | 1,483; 1,463; 1,533 | 1,296; 1,406; 1,432 |
+| CPU s/GB of mounts | 10.6; 7.8; 7.2 | 5.5; 5.6; 5.5 | 5.5; 5.2; 5.3 |
+| Of the writing program | 7.0; 2.5; 2.4 | 1.3; 1.3; 1.2 | 1.3; 1.2; 1.2 |
+| Of volumes | 29.1; 11.8; 11.1 | 11.2; 11.2; 10.9 | 12.0; 11.2; 11.3 |
+| Close p99, ms | 696; 148; 154 | 191; 204; 171 | 119; 113; 114 |
+
+On the busy VM, in calls of 14.7 KB, the first two changes took the mount from 13.1 and 12.7 s/GB to 8.4, and pooling to 7.4 and 8.0. The timer's gain was within the noise, and the larger memory was not measured alone.
+
+## Built and removed: a polling loop
+
+go-fuse always keeps a thread blocked in `read`. 5cb8fe6 read the device itself, and served a stream of small writes from one thread that polled for 60 µs between them. A second thread started after 2 ms without progress.
+
+| Load on the busy VM | Without it | With it |
+| --- | --- | --- |
+| One writer, calls of 4 KiB, MB/s | 26; 39 | 52; 54, and 69; 76 later |
+| Six writers and their mount on two cores, beside two busy loops | 87; 66; 116 | 73; 68; 82 |
+| Three times the capacity offered, everything on four cores | 172; 159; 153 | 149; 137; 137 |
+| Close p99 in those runs, ms | 1,520; 1,720; 2,030 | 407; 422; 532 |
+
+A polled call of 4 KiB took 15 µs in the handler, 15 in the reply's interrupt, and 17 until the writer's next request. The closes were shorter only because the writes were throttled.
+It lowered the rate of busy writers, which is what the peak lacks, and replaced the library's loop by an experimental interface for every request.
+
+## Not built
+
+- **FUSE over io_uring** has a queue for each core, and so could avoid a wake-up. The kernel's `enable_uring` is off by default, and go-fuse has no support.
+- **Passthrough** reaches 740 MB/s under [`stage`](stage.md). Elsewhere the mount must see each write: the close decision needs its process, and quotas and appends need the call.
+
+## Small operations beside bulk writes
+
+Publishes had seemed to wait inside overloaded mounts. Here 24 writers and their mount shared two cores with two busy loops, the cluster had two others, and one publisher ran on that mount and one on an idle mount.
+In three runs, of five to seven publishes each, the median `create` took 9 to 16 ms on the busy mount, `close` 540 to 650 and `rename` 390 to 800. The idle mount's took 31 to 38, 510 to 710 and 390 to 820.
+Both waited for the meta node's answer. So no queue inside a mount was found, and nothing was changed.
+
+## A close with slow volumes
+
+Close p99 was three times the healthy one, and the guess had been a slow coordinator. A trace showed no chunk that took over 300 ms, while closes took 1,570.
+**The wait was the confirmation of the early uploads.** It asked each stripe's holders, in rounds, although the save had sent the lagging ones' fragments to spares; and any volume could coordinate it.
+It now asks lagging volumes last, and spares before other volumes. With `--fault slow --rate 35MB/s` on four cores, p99 fell from 1,570 and 1,150 ms to 143.
