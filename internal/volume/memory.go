@@ -1,14 +1,6 @@
 package volume
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
-	"strconv"
-
-	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
-
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/pacer"
@@ -55,22 +47,4 @@ const minStripeWindow = 4 * core.MaxChunkSize
 // than fills the links, so that an overload queues at the writers, where it costs nothing and can be overtaken.
 func computeStripeWindow(cluster *config.Cluster, site core.SiteID, linkMemory int64) int {
 	return int(min(computeLinkShare(cluster, site), 2*linkMemory)) + minStripeWindow
-}
-
-// readMachineMemory returns the lowest of the machine's memory and the limits of this process's control groups.
-func readMachineMemory() int64 {
-	var system unix.Sysinfo_t
-	_ = unix.Sysinfo(&system) // It fails only for an invalid pointer.
-	limit := int64(system.Totalram) * int64(system.Unit)
-	process, _ := procfs.Self()
-	groups, _ := process.Cgroups() // Without control groups there is no other limit.
-	for _, group := range groups {
-		for path := filepath.Join("/sys/fs/cgroup", group.Path); path != "/"; path = filepath.Dir(path) {
-			text, _ := os.ReadFile(filepath.Join(path, "memory.max"))
-			if groupLimit, err := strconv.ParseInt(string(bytes.TrimSpace(text)), 10, 64); err == nil {
-				limit = min(limit, groupLimit)
-			}
-		}
-	}
-	return limit
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core/machine"
 )
 
 func TestLinkMemoryFollowsLinksVolumesAndMachine(t *testing.T) {
@@ -26,5 +27,5 @@ func TestLinkMemoryFollowsLinksVolumesAndMachine(t *testing.T) {
 		cluster := &config.Cluster{Bandwidth: test.bandwidth, Sites: []config.Site{{ID: 1, Name: "lon", Nodes: volumes}, {ID: 2, Name: "van"}, {ID: 3, Name: "mum"}}}
 		require.Equal(t, test.expected, computeLinkMemory(cluster, 1, test.machineMemory), "%+v", test)
 	}
-	require.Greater(t, readMachineMemory(), int64(minLinkMemory))
+	require.Greater(t, machine.ReadMemorySize(), int64(minLinkMemory))
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/machine"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
@@ -96,7 +97,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	linkMemory := computeLinkMemory(endpoint.Config(), node.Site, readMachineMemory())
+	linkMemory := computeLinkMemory(endpoint.Config(), node.Site, machine.ReadMemorySize())
 	s := &server{
 		endpoint:          endpoint,
 		node:              node,
