@@ -98,7 +98,7 @@ The worst is probably from the first seconds, in which the busy directory still 
 
 | Target | Now | Cause |
 | --- | --- | --- |
-| Close p99 within 2 x with slow volumes | 2.5 to 2.7 x | Not traced after the last change. A slow coordinator or assembler is waited for, because nothing repeats its work |
+| Close p99 within 2 x with slow volumes | 2.5 to 2.7 x | It was the confirmation of early uploads, and is [fixed](write-calls.md#a-close-with-slow-volumes) |
 | 10 CPU s/GB | 18 to 19, of which 1 is the idle cost | A profile of volumes, on shared cores: sockets 18%, the write to tmpfs 13%, copies 15%, AES 14%, the scheduler 8%, gRPC handlers 6%. Each byte is still copied twice per sender and receiver around TLS, into the assembly, and into the store's buffer |
 | A light writer is not slowed | Twice as slow behind a full link; 16 to 60 times on one saturated machine, before its own queues | It waits for the chunk that is on the link. On one machine, the admitted saves saturate the processors that it needs |
 | Sockets independent of other sites | Not met | See above. Reads and heartbeats also still connect all pairs |

@@ -74,3 +74,34 @@ Both waited for the meta node's answer. So no queue inside a mount was found, an
 Close p99 was three times the healthy one, and the guess had been a slow coordinator. A trace showed no chunk that took over 300 ms, while closes took 1,570.
 **The wait was the confirmation of the early uploads.** It asked each stripe's holders, in rounds, although the save had sent the lagging ones' fragments to spares; and any volume could coordinate it.
 It now asks lagging volumes last, and spares before other volumes. With `--fault slow --rate 35MB/s` on four cores, p99 fell from 1,570 and 1,150 ms to 143.
+
+## The rows against 846fced
+
+Three runs each in turn, with the cluster and the load on **four cores of the busy VM**, whose speed varied by a factor of two between runs. No run had an error or a wrong read.
+The first rows are `bench bytepath --mounts 2 --writers 4 --duration 8s`. Small frames had `--volumes 11 --mounts 3 --frame-size 250KB --duration 4s`, and overload `--rate 200MB/s`.
+
+| Load | Figure | 846fced | Now | Target |
+| --- | --- | --- | --- | --- |
+| Healthy | MB/s | 150; 80; 96 | 121; 124; 84 | |
+| | Close p99, ms | 402; 1,030; 599 | 444; 383; 887 | |
+| | Bytes into volumes; on the WAN | 4.26; 1.00 | 2.55 to 2.65; 1.27 | Met |
+| | CPU s/GB | 22.6; 42.3; 35.6 | 27.7; 27.0; 40.6 | 10: missed |
+| 15% slow | MB/s | 28; 24; 31 | 118; 125; 99 | 80%: met |
+| | Close p99, ms | 3,510; 4,760; 3,440 | 521; 410; 532 | 2 x: met |
+| Frames of 250 KB | Closed loop, MB/s | 33; 35; 39 | 35; 42; 36 | |
+| | Five times that offered | 37; 42; 38 | 43; 40; 39 | 90%: met |
+| | A light save on its own mount, p50, ms (24 to 30 alone) | 1,520; 1,590; 1,790 | 1,020; 1,670; 2,750 | Not slowed: missed |
+| A volume is killed under load | Publish p99, ms | 1,490; 2,030; 1,740 | 736; 861; 762 | 1 s: met at this rate |
+
+The last row is `bench deliver --mix farm --rate 300 --publish-rate 10 --duration 14s --kill volume`, with two sites of 12 volumes, 140 ms apart. That is about half of what these cores save, and not the studio's peak.
+
+## What stands in the way
+
+| Target | Cause |
+| --- | --- |
+| 120 MB/s in calls of 4 KiB | That allows 34 µs a call. A server that does nothing needs 31 to 66, and with polling the writer's wake-up alone took 32 |
+| 10 CPU s/GB | On the idle VM the volumes alone take 11, and nothing here changed them. They decrypt 2.5 bytes per saved byte, encrypt 1.25 and write 2.5. Their profile is flat: the write to tmpfs 13%, receiving 10%, sending 10%, the scheduler 9%, its monitor 7%. The mounts' 5.5 has one copy from the kernel, one into the chunk, two checksum passes, the coding and TLS |
+| A light writer is not slowed | An idle mount's saves are slowed as much as above, so the wait is at servers that have no free processor. Behind a full link it is the chunk that is on the link ([byte-path.md](byte-path.md)) |
+| Sockets independent of other sites | Unchanged: see [byte-path.md](byte-path.md#designs) |
+
+Frames of 250 KB cost a mount 20 to 23 s/GB, against 17 to 20 at 846fced. They cost 23 to 25 before these changes, and the cause was not traced.
