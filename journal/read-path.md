@@ -90,3 +90,15 @@ Three of those copies were avoidable. The builds ran in turn on four cores of a 
 
 **A wrong guess:** that the kernel's one request of read-ahead limits a thread. With 2 and 4 MiB, frames in memory were read at 972 and 992 MB/s, in one run each. The reading thread itself spends 0.7 to 1.0 CPU s/GB
 there, in the kernel, on allocating and copying pages and on evicting them for the next pass. That alone limits it to 1.0 to 1.5 GB/s.
+
+All three changes together, on a 32-vCPU VM with three sites of ten volumes. The builds ran alternately. The host withheld 4, 269 and 60 CPU s before, and 2, 99 and 129 after, so only the first pair compares well.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| A new mount reads 120 held frames on one thread, MB/s, mean of two mounts | 957; 570; 771 | 1,028; 1,010; 816 | 1,500 |
+| 240 cold frames at 250 ms, over bytes / 10 Gbit/s | 1.68; 3.12; 1.86 | 1.68; 1.62; 2.34 | 1.25 |
+| Their CPU s/GB: mounts | 3.1; 3.8; 3.3 | 2.8; 2.7; 3.2 | |
+| Volumes, with their idle cost | 10.8; 16.0; 11.7 | 10.9; 10.7; 13.0 | 6 with the mounts |
+
+**All three targets are still missed.** Held frames were slower with both builds than in the first table, which had another VM and another reader. That reader spent 0.7 CPU s/GB, and so cannot exceed 1.4 GB/s.
+A cold frame took 13.9 ms at the median where the link needs 11.3, which alone is 1.34 x. The volumes' cost was not worked on.

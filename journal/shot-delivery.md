@@ -123,10 +123,13 @@ Three sites ran on four cores, with 200 real and 600 small frames a minute for 1
 | | Saves first | 0.76; 0.89; 0.87 | 1.16; 1.19; 1.60 | 704; 698; 692 |
 | Two or three volumes are stopped for 280 ms in every 400 | Backoff | 0.98; 1.07; 0.92 | 1.21; 1.92; 1.68 | 891; 919; 923 |
 | | Saves first | 0.90; 1.32; 1.07 | 1.57; 2.01; 2.05 | 917; 926; 919 |
+| `sel` has two volumes, both stopped half of the time; 250 and 2,000 frames a minute | Backoff | 1.58; 1.91; 8.01 | 2.42; 3.59; 8.87 | 552; 490; 470, of about 2,000 |
+| | Saves first | 2.38; 6.73; 0.94 | 3.04; 9.75; 1.53 | 1,677; 637; 1,979 |
 
-The stalls show no gain at this size, because a volume needs only 3 MB/s, which the backoff still allowed. Closes were slightly slower there. The run at full size, below, is the evidence for that case.
+The second case shows no gain, because a volume needs only 3 MB/s, which the backoff still allowed. Closes were slightly slower there. In the third it needs 25 MB/s.
+One run of each build had closes of 9 s in that case, probably for lack of CPU.
 
-**Failed rebalancing passes** fell from 7, 12 and 9 in those stalls to 1, 1 and 0. Most had only waited for another spare's postponed move, which is no failure. The rest are presumably a race, in which
+**Failed rebalancing passes** fell from 7, 12 and 9 in the second case to 1, 1 and 0. Most had only waited for another spare's postponed move, which is no failure. The rest are presumably a race, in which
 that move ends between the refused deletion and the check. The check now comes first.
 
 ## The target's load
