@@ -37,3 +37,14 @@ errors of single keys, so a key counts as deleted only if the response lists it,
 A page of 4,096 deletions in batches of 250 took a third round for its last 95 keys. Batches of 256 give 3,029 objects a second (one run, on busy cores).
 
 A service that answered the multi-object delete with HTTP 500 stopped all deletion, and its failures opened the breaker of single deletions too. It now has its own breaker, and single deletions follow any answer but throttling.
+
+## Closes during steady deletion
+
+Three sites of six volumes and twelve mounts ran the [soak's](soak.md) frames at 4,300 a minute, a tenth of them stripes, on four cores. Each run measured 15 s with `keep_versions: 1d`, and then 15 s with 0.
+
+| Load | Close p99 of 1,090, ms |
+| --- | --- |
+| Nothing is deleted | 412, 354, 425 |
+| Each save releases a frame | 432, 441, 443 |
+
+That is 5%, 25% and 4% more. The target of 10% is met by the medians, at a ninth of the peak rate.

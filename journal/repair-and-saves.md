@@ -37,6 +37,8 @@ One shared device hides where saves wait. Each rebuild reads eight disks, so wit
 The third run of the second row shared its cores with a compiler. Without it, saves take 2.2 to 2.6 times as long instead of 3.0 to 3.9, so **the target is still missed** for the local part of a save.
 What remains for a save is one read ahead of its write, one ahead of its sync, and the commit of a rebuilt fragment: about 60 ms on the slowest of nine disks. A close adds two round trips of 80 ms or more to both sides of the ratio.
 
+A read that also waited for a running commit, for at most twice its own time, gave 2.6, 1.9 and 3.0 times. That is within the noise, so it was not kept.
+
 **The floor itself is far from the disks' rate.** Rebuilds go by group, so each read of 512 KiB is a seek, and a disk delivers 49 MB/s. A lost machine then takes 70 hours and not 17. Reading in the order of the segments would need all eight holders to agree on an order. It was not built.
 
 ## Fragments on spares

@@ -24,4 +24,6 @@ A rule that excludes the bucket still waits for a listing of all its chunks.
 On a dev cluster with 200,000 copies per volume, a rule for 20 files was `enforced` after 52 s before and 19 s after. That is one run each, on three cores that
 both clusters shared. The earlier sweep's limit alone accounts for 17 s there. Larger stores were not measured.
 
-Three steps still grow with more than the matching files: the listing above, a read of all retained versions, and the compaction of each meta node at an excluded site.
+Two steps still grow with more than the matching files: the listing above, and a read of all retained versions.
+
+A third was the compaction of each meta node at an excluded site, which could rewrite the whole namespace, one node after another. Inline bytes are only in the tables from `0x40` on, so it now compacts only those. The gain was not measured.

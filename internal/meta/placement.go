@@ -35,7 +35,7 @@ func (s *server) newPlacement() *placement.Service {
 			if _, err := s.group.WaitForBarrier(ctx); err != nil {
 				return err
 			}
-			return s.group.EraseDeletedData(ctx)
+			return s.group.EraseDeletedData(ctx, namespace.GetFirstInlineKey())
 		},
 	})
 }

@@ -11,10 +11,10 @@ import (
 )
 
 // EraseDeletedData removes from this node's files the commands that are applied and
-// the values that they overwrote or deleted, except those that a running View can
-// still read. It may rewrite the whole state, and a node that lags behind this one
-// then needs a checkpoint.
-func (g *Group) EraseDeletedData(ctx context.Context) error {
+// the values from startKey on that they overwrote or deleted, except those that a running
+// View can still read. It may rewrite that part of the state, and a node that lags behind
+// this one then needs a checkpoint.
+func (g *Group) EraseDeletedData(ctx context.Context, startKey []byte) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(g.lifetime, cancel)()
@@ -27,16 +27,16 @@ func (g *Group) EraseDeletedData(ctx context.Context) error {
 	// The snapshot keeps both databases open.
 	return g.useSnapshot(func(snapshot *stateSnapshot) error {
 		return errors.Join(
-			compactDatabase(ctx, snapshot.store.database),
+			compactDatabase(ctx, snapshot.store.database, startKey),
 			g.log.eraseRecycledFiles(ctx, g.options.FileSystem, g.joinPath(logDirectory)),
-			compactDatabase(ctx, g.log.database),
+			compactDatabase(ctx, g.log.database, []byte{0}),
 		)
 	})
 }
 
-func compactDatabase(ctx context.Context, database *pebble.DB) error {
+func compactDatabase(ctx context.Context, database *pebble.DB, startKey []byte) error {
 	const maxPrefixLength = 16
-	return database.Compact(ctx, []byte{0}, bytes.Repeat([]byte{0xff}, maxPrefixLength), true)
+	return database.Compact(ctx, startKey, bytes.Repeat([]byte{0xff}, maxPrefixLength), true)
 }
 
 // eraseRecycledFiles empties the flushed write-ahead logs that Pebble keeps for reuse.

@@ -296,7 +296,7 @@ func TestEraseDeletedData(t *testing.T) {
 	require.NoError(t, err)
 	c.commitCommand("overwrites the value")
 	require.True(t, containsBytes(c.disks["a"], "/data", []byte(confined)))
-	require.NoError(t, group.EraseDeletedData(t.Context()))
+	require.NoError(t, group.EraseDeletedData(t.Context(), []byte{1}))
 	c.waitUntil("no file holds the value", func() bool { return !containsBytes(c.disks["a"], "/data", []byte(confined)) })
 	expected := c.commitCommand(strings.Repeat("reuses the emptied file", 1<<16))
 	c.restartNodes("a")
