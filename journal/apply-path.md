@@ -1,7 +1,7 @@
 # The apply path
 
 Targets: 30,000 commits a second at a site of three voters, and a catch-up at 200,000 records a second. At 846fced one goroutine
-decoded, read, planned, encoded and committed every entry. **Both targets are missed**; the last section says what stands in the way.
+decoded, read, planned, encoded and committed every entry. **The first target is missed**; the last section says what stands in the way. [catch-up.md](catch-up.md) has the second.
 
 ## Roofline
 
@@ -101,6 +101,15 @@ failover and the test for a send in doubt are unchanged. A server that lacks the
 | Slots allow a queue of 200 ms. Measured with 6,000 fixed slots, one run on 32 busy cores | Commits/s; publish p99, ms | 14,400; 602 | 16,800; 559 |
 | A relay neither checks the mutation nor starts a goroutine; slices of 16 entries | Not measured alone | | |
 
+Everything together, on a quiet machine of 32 cores with 8,000 saves in progress, in the order old, new, new, old, new:
+
+| Build | Commits/s | Publish p99, ms | CPU µs per commit, of all processes |
+| --- | --- | --- | --- |
+| 9956fd92 | 16,572; 19,298 | 776; 419 | 1,391; 1,227 |
+| 0a0f315c | 20,597; 21,179; 20,704 | 383; 477; 397 | 1,108; 1,094; 1,115 |
+
+The origin's apply goroutine was then 82 to 84% busy, at 37 to 39 µs per commit.
+
 The wrong guess was that unary calls were a fifth of all CPU time. They were a tenth: most of what the profile showed below them was protobuf, and the
 garbage collector's assists, which fall on whatever allocates.
 
@@ -108,7 +117,7 @@ The slots had capped the rate with 3 cores in 10 idle. Batches and syncs at both
 
 ## What stands in the way
 
-**30,000 commits a second.** Two limits lie below it. These figures are from the run with 6,000 slots, at 17,700 commits a second.
+**30,000 commits a second.** Two limits lie below it. The last runs need 38 µs on the apply goroutine and 1,100 µs in all. These details are from the run with 6,000 slots on a busy host, at 17,700 commits a second.
 
 1. The origin's apply goroutine was 87% busy, which is 49 µs per commit. It computed for 34 µs: planning 13, encoding and hashing the record 7, its effects 7, and encoding inodes 3.
    It waited 8 µs for reads. The target allows 33 µs in all.

@@ -1,6 +1,6 @@
 # Catching up after a long cut
 
-Targets: saves wait for a catch-up instead of failing, and a site imports 200,000 records a second. **The first is met, and the second is missed.**
+Targets: saves wait for a catch-up instead of failing, and a site imports 200,000 records a second. **The first is met. The second was reached in one run, without a margin, and only for new files.**
 
 ## Saves during a catch-up
 
@@ -86,16 +86,18 @@ Rows marked * are sums over the benchmark's origin and its importer. The changes
 
 Entries are also decoded from the moment that Raft commits them, and 32 imports are in flight instead of 12. Those two were measured only with the rest.
 
-Three sites of one voter on 32 virtual cores then caught up 1,500,000 new files under 667 commits a second, after a cut of over a minute. The host withheld about 3 cores.
+Three sites of one voter on 32 virtual cores then caught up 1,500,000 new files under 667 commits a second, after a cut of over a minute.
 The later backlog was written with four times as many saves in progress. The rate is the slope of one stream's backlog, divided by that stream's share. Times include reconnecting, and the backlog is sampled once a second.
 
 | Build | Catch-up, s | Records/s | Busy: the engine; the apply goroutine; the commit goroutine; the flush |
 | --- | --- | --- | --- |
-| Before (9956fd92), one run | 27.7 | About 65,000 | 32%; 90%; 60%; 34% |
-| Precomputation, with batches of 1 MiB and a compressed L0 (bda6aa00), one run | 12.9 | About 175,000 | 61%; 45%; 96%; 85% |
+| Before (9956fd92), one run on a busy host | 27.7 | About 65,000 | 32%; 90%; 60%; 34% |
+| Precomputation, with batches of 1 MiB and a compressed L0 (bda6aa00), one run on a busy host | 12.9 | About 175,000 | 61%; 45%; 96%; 85% |
+| Everything (0a0f315c), one run on a quiet host | 11.1 | About 200,000 | Not profiled; 45%; 88%; not profiled |
 
 **Pebble now limits the rate**: its memtable takes one batch at a time, and one goroutine flushes. Splitting a batch would let a flush store half of it.
-A publish from the returning site took 678 ms at the median and 1.4 s at worst meanwhile.
+A publish from the returning site took 578 ms at the median and 1.2 s at worst in the last run.
+At that rate a day's 60 million records take five minutes (computed), if compaction keeps up for that long, which was not measured.
 
 ## What a catch-up in one step needs
 
