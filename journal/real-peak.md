@@ -180,7 +180,7 @@ on that writer. The reported errors of deliveries are waits for a frame that had
 ## The minute with cheaper writes
 
 At 12651e00, in which a write-only open of a new file uses direct I/O. The plan is that of the previous run. All 40,002 frames were saved, 36,018 were verified at another site, and no read was wrong.
-**These hosts withheld a third as much CPU time from the writers,** so the two runs do not show how much of the gain is the change's. [mount-cost.md](mount-cost.md) has it on one machine.
+**These hosts withheld a third as much CPU time from the writers,** so the two runs do not show how much of the gain is the change's. [write-calls.md](write-calls.md) has it on one machine.
 
 | | |
 | --- | --- |
@@ -199,4 +199,4 @@ At 12651e00, in which a write-only open of a new file uses direct I/O. The plan 
 
 There is no tail: the last writers waited in `close`, like the others, and the one whose host withheld 52% of its CPU time was not among the last five. The busiest volumes received as much as with plain TCP, so closes now wait for the network.
 
-The publish target is missed. The 12 slowest of 1,200 publishes all started at `sel`, whose publisher was that starved machine. Of their mean 2.3 s, its mount's `create` and `rename` took 1.85 s, and replication, the WAN and the reader 0.46 s.
+The publish target is missed. The 12 slowest of 1,200 publishes all started at `sel`, that starved machine's site. The trace does not name the machine. Of their mean 2.3 s, the publisher's `create` and `rename` took 1.85 s, and replication, the WAN and the reader 0.46 s.
