@@ -109,7 +109,7 @@ versions and extents. Those reads were on the apply goroutine, one after another
 | --- | --- |
 | Skip the chunk index for an extent without a birth version | Rejected by reading: an append may name a current chunk again |
 | More keys in the read-ahead | Not built. It makes point reads, which skip levels by their filters, while a scan reads a block of every level |
-| Repeat the reads on 32 goroutines when a command is decoded, only to fill the block cache | Chosen. It is off while the state fits into the cache |
+| Repeat the reads on 32 goroutines when a command is decoded, only to fill the block cache | Chosen. It is off below four times the cache |
 
 Three sites of three voters shared 32 virtual cores and one disk. Each row is one run, and in each the machine was 77 to 86% busy or withheld, so the rate is the
 machine's limit and the latencies are queues.
@@ -127,6 +127,16 @@ the apply goroutine's work per commit is back at that of the small namespace, ab
 **The target is missed:** the large namespace costs 1.35 times the CPU, and gave 1.36 times less. The difference is the prefetcher's reads, of which the disk's
 blocks and their decompression are a quarter; the rest repeats seeks that the apply goroutine makes again. Neither namespace reached 6,667 a second, for at 160 µs one goroutine
 applies 6,000 such commits with their expiries. Handing the prefetched extents to the apply goroutine would lower both costs, and was not built.
+
+A second machine of 32 cores ran rounds of 30 s with `--keep-versions 10s`, once each. Its "before" also lacks the [change to expiry](background-rates.md).
+
+| Files | Commits/s before; after | CPU per commit, ms | Lateness of the last expiry, s |
+| --- | --- | --- | --- |
+| 1 million | 4,871; 3,429 | 3.8; 4.7 | 0.8; 0.5 |
+| 50 million | 2,321; 2,469 | 6.1; 7.1 | 3.2; 0.4 |
+
+So the large namespace is 1.4 to 2.1 times slower, and on a saturated machine the prefetcher gains only 6%: it needs spare cores, which no run had. The small run after the change was that machine's first, and
+its data probably outgrew the cache, which then started the prefetcher. The threshold is now four times the cache; that was not measured.
 
 Not measured: compactions into the last level, since a run writes too little, and a tree with data in every level. The loaded chunks have no bytes, so a
 background audit keeps the volumes busy in every run.

@@ -18,11 +18,13 @@ const (
 	prefetchWorkerCount = 32
 	// maxQueuedPrefetchCount is a second of ten times the peak. A backlog beyond it is read by the apply goroutine.
 	maxQueuedPrefetchCount = 1 << 14
-	stateSizePollInterval  = 5 * time.Second
+	// Below minStateToCacheRatio, most of the repeated reads would hit the cache.
+	minStateToCacheRatio  = 4
+	stateSizePollInterval = 5 * time.Second
 )
 
 // prefetcher loads blocks into the cache ahead of the goroutines that would wait for the disk once for each: the
-// apply goroutine and the collector. It repeats their reads, so it is idle while the state fits into the block cache.
+// apply goroutine and the collector. It repeats their reads, so it is idle unless the state is several times the block cache.
 // See journal/namespace-scale.md.
 type prefetcher struct {
 	isEnabled atomic.Bool
@@ -69,7 +71,7 @@ func (p *prefetcher) runWorkers(ctx context.Context, group *consensus.Group, blo
 		})
 	}
 	for ctx.Err() == nil {
-		p.isEnabled.Store(group.GetStatus().DiskBytes > uint64(blockCacheSize))
+		p.isEnabled.Store(group.GetStatus().DiskBytes > minStateToCacheRatio*uint64(blockCacheSize))
 		_ = core.Sleep(ctx, stateSizePollInterval) // The loop tests ctx.
 	}
 }
