@@ -84,6 +84,8 @@ The history checker's clients each stage a tree every 4 s, abandon a quarter of 
 
 ## Scans of live directories: no gain yet
 
+seal.md has the later work.
+
 | Work, two runs | FUSE requests | Time | The mount's CPU | Without the read of `/proc` for a delegated file |
 | --- | --- | --- | --- | --- |
 | `ls -l`, 30,000 files | 5.2 per file | 19.5, 15.0 s | 8.7, 7.3 s | 15.3, 15.7 s; CPU 6.8, 7.0 s |
