@@ -2,7 +2,7 @@
 
 ## Conditions that fixes added to a promise
 
-The IDs are those of [the list of promises](promise-list.md). A condition that only excused a defect is a [known issue](../README.md#known-issues) instead.
+The IDs are those of [the list of promises](promise-list.md). A condition that only excused a defect is a [known issue](../docs/known-issues.md) instead.
 
 | Promise | Condition | What it prevents |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # What the fixes left out
 
 A model sorted the lines of [bugs/](bugs) that say "Not covered", "Limits" or "What remains". Each one that it reproduced is a
-[known issue](../README.md#known-issues), or has been fixed since. The others are below, by the name of their file.
+[known issue](../docs/known-issues.md), or has been fixed since. The others are below, by the name of their file.
 
 ## May break a promise, but not reproduced
 

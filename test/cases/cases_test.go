@@ -28,7 +28,7 @@ const (
 )
 
 var (
-	knownIssuePattern = regexp.MustCompile(`\(test/cases/scripts/(\w+)\.py\)`)
+	knownIssuePattern = regexp.MustCompile(`\((?:\.\./)?test/cases/scripts/(\w+)\.py\)`)
 	// releaseByVariable has the builds for a script that names RELEASE_BINARY, by their environment variable.
 	releaseByVariable = map[string]harness.Release{
 		"SHOTFS_RELEASE":          harness.Version2Release,
@@ -160,17 +160,25 @@ func TestEarlierReleasesRun(t *testing.T) {
 	}
 }
 
-func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+// listLinkedScripts returns the distinct names of the scripts that the Markdown file at path links to.
+func listLinkedScripts(t *testing.T, path string) []string {
+	page, err := os.ReadFile(path)
 	require.NoError(t, err)
-	listed, expected := map[string]bool{}, map[string]bool{}
-	for _, match := range knownIssuePattern.FindAllSubmatch(readme, -1) {
-		listed[string(match[1])] = true
+	names := map[string]bool{}
+	for _, match := range knownIssuePattern.FindAllSubmatch(page, -1) {
+		names[string(match[1])] = true
 	}
+	return slices.Collect(maps.Keys(names))
+}
+
+func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
+	expected := map[string]bool{}
 	for _, s := range listScripts(t) {
 		if s.IsExpectedToFail {
 			expected[s.Name] = true
 		}
 	}
-	assert.ElementsMatch(t, slices.Collect(maps.Keys(expected)), slices.Collect(maps.Keys(listed)))
+	listed := listLinkedScripts(t, "../../docs/known-issues.md")
+	assert.ElementsMatch(t, slices.Collect(maps.Keys(expected)), listed)
+	assert.Subset(t, listed, listLinkedScripts(t, "../../README.md"), "the README lists a script that is no known issue")
 }
