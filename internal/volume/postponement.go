@@ -68,6 +68,8 @@ func (s *server) omitPostponed(surplus []plan, held holdings) []plan {
 		return surplus
 	}
 	isBusy, oldest := s.isBusy(), core.GetChunkIDPrefix(time.Now().Add(-maxMoveDelay))
+	// The report is empty if most volumes lag, as all do for a volume that is short of CPU. No holder is then slower than the spare.
+	reported := s.network.BuildLagReport()
 	return slices.DeleteFunc(surplus, func(p plan) bool {
 		isRecent := slices.Compare(p.ID[:], oldest) >= 0
 		if !p.layout.IsCoded() || p.isConversion() || p.usesFormerHolders || !p.hasAllTargets() || !isRecent || len(p.listHeld(held)) == 0 {
@@ -75,7 +77,7 @@ func (s *server) omitPostponed(surplus []plan, held holdings) []plan {
 		}
 		// The deletion of this copy needs every target, so it also waits for the other fragments that are postponed.
 		return slices.ContainsFunc(p.targets, func(target holding) bool {
-			return !held.hasCovering(target, p.Stamp) && (isBusy || target.peer.IsLagging())
+			return !held.hasCovering(target, p.Stamp) && (isBusy || target.peer.IsLagging() && slices.Contains(reported, target.peer.Node.Name))
 		})
 	})
 }

@@ -54,3 +54,14 @@ func TestPostponedMoveDoesNotKeepTheRefillOfAnotherSparePending(t *testing.T) {
 	require.Contains(t, c.listFragments(chunk), spares[0])
 	c.waitForLayout(layout, chunk)
 }
+
+func TestLagOfAllVolumesDoesNotPostponeAMove(t *testing.T) {
+	c, layout := startIndexedCluster(t, 6, 6), stripe.ChooseLayout(6)
+	chunk, holders := c.putChunk(layout, 0, 1)
+	spare := c.servers[c.listNonHolders(holders)[0]]
+	c.putFragment(spare.node.Name, chunk, layout.GetFragment(1), store.Stamp{})
+	c.deleteCopies(chunk, holders[1])
+	spare.network.AdoptLagReport(spare.node.Site, slices.Collect(maps.Keys(c.servers)))
+	require.Len(t, spare.omitPostponed(spare.planRebalancing(t.Context(), spare.disk.listCopies(chunk.Chunk))), 1)
+	c.waitForLayout(layout, chunk)
+}
