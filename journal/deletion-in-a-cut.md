@@ -112,6 +112,9 @@ Since sites ask for chunks, the seeds also move the copies of long-lived files, 
 | An answer outlasts a later drop | 0 | 1 |
 | An excluded peer answers from a revocation | 0 | 1 |
 
+An independent tester, a model, read at a returning site while the excluding one was paused, in one run: a listing of 1,500 files with attributes, a sealed tree, a snapshot and re-rendered frames were all right.
+After a second cut, three files that it had not looked up gave EIO within 7.2 s in all, and were readable after the heal.
+
 Failures on the way, none of them a deleted chunk that a client could see:
 
 - A first workload started all faults together. Few chunks were deleted before a cut healed, and only 3 of 20 seeds noticed that nothing was hidden. Long cuts now begin before the other faults.

@@ -53,4 +53,13 @@ and with elections and orderly stops. Both check that every acknowledged change 
 
 - At first a rolled-back site could not finish its recovery until it reached the bucket, although its peer had the whole tail.
 - A leader that was elected during the outage could not tell that the peer had the permit, and wrote no tail. A segment in the bucket now shows it.
-- In one seed the check of deletions reported a listed copy. The rollback had erased that copy, and a recovered drop deleted one of an earlier generation. The check now knows what a restore has erased.
+- In one seed the check of deletions reported a listed copy. The rollback had erased that copy, and a recovered drop deleted one of an earlier generation. That was [a bug of the product](bugs/rollback_replays_drop_of_listed_copy.md).
+
+An independent tester, a model, ran each of these once on real processes. None lost an acknowledged save.
+
+| Case | Result |
+| --- | --- |
+| Three voters stop in order without the bucket: together, 0.3 s apart and 3 s apart | The first save after each restart succeeded |
+| A site saves to its tail, and returns to an image from an earlier orderly stop, while the bucket is down | It served again once the bucket had returned |
+| A rolling upgrade from 846fced, with a tail before and after the raise, and then the writer's retirement | Every save succeeded |
+| The saving site's only meta node restarts in order during the outage | Saves failed until the peer returned, as at 846fced |

@@ -151,7 +151,6 @@ func (s *site) restoreBackup(backup checkpoint, announced bool) {
 	s.loadCheckpoint(backup)
 	s.offlineActions = nil
 	s.log, s.term, s.restored, s.outdated = s.log[:backup.logLength], backup.term, true, true
-	s.erasedCopies = maps.Clone(s.copies)
 	maps.DeleteFunc(s.copies, func(key copyKey, _ *pb.ChunkStamp) bool { return key.location == s.id.Location() })
 	if announced {
 		s.commitCommand(&pb.Command{Step: &pb.Command_Recovery{Recovery: &pb.RecoveryCommand{Recovering: true}}})

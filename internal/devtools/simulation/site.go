@@ -34,9 +34,8 @@ type site struct {
 	deposed    *leader // An earlier leader that does not know of its successor.
 	clients    []*client
 
-	erasedCopies   map[copyKey]*pb.ChunkStamp // By a restore.
-	offlineActions []func()                   // See runOnceProtected.
-	locatedChunks  map[string]*pb.Chunk       // By ID. See startChunkInquiries.
+	offlineActions []func()             // See runOnceProtected.
+	locatedChunks  map[string]*pb.Chunk // By ID. See startChunkInquiries.
 
 	destroyed bool
 	retiring  bool

@@ -80,7 +80,7 @@ func (s *site) expireSaveOutcomes() {
 }
 
 func (s *site) drainDeletionQueue() {
-	deletions, err := s.getView().ListDeletions(0, core.MaxListCount)
+	deletions, err := s.getView().ListExecutableDeletions(s.id, 0, core.MaxListCount)
 	s.checkError(err)
 	if len(deletions) == 0 {
 		return
@@ -129,11 +129,7 @@ func (s *site) deleteOrphans(location core.Location) {
 // deleteCopy checks that no site lists the copy, and that no client has opened a version that does.
 func (s *site) deleteCopy(key copyKey, reason string) {
 	s.countEvent(reason, "site", s.id, "location", key.location, "chunk", core.ChunkID([]byte(key.chunk)))
-	// An unannounced restore can replace the listed copy by one of an earlier generation, which a recovered drop then deletes.
-	isListedCopyErased := key.location == s.id.Location() && s.copies[key].GetGeneration() < s.erasedCopies[key].GetGeneration()
-	if delete(s.copies, key); isListedCopyErased {
-		return
-	}
+	delete(s.copies, key)
 	namesCopy := func(chunk *pb.Chunk) bool {
 		return string(chunk.GetId()) == key.chunk && core.GetLocations(chunk).Contains(key.location)
 	}

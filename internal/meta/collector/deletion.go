@@ -101,7 +101,7 @@ func (c *Collector) runConsumer(ctx context.Context, tail *queueTail, target *co
 
 func (c *Collector) readDeletions(afterSequence uint64) ([]namespace.Deletion, error) {
 	return namespace.ReadView(c.options.View, func(view *namespace.View) ([]namespace.Deletion, error) {
-		return view.ListDeletions(afterSequence, deletionPageSize)
+		return view.ListExecutableDeletions(c.site, afterSequence, deletionPageSize)
 	})
 }
 

@@ -169,6 +169,23 @@ func TestGenerationsProtectNewerCopyFromLateDrop(t *testing.T) {
 	require.EqualExportedValues(t, []Deletion{expected}, c.lon.listDeletions())
 }
 
+func TestQueuedDropSparesACopyThatIsListedAgain(t *testing.T) {
+	c := newTestCluster(t)
+	c.lon.saveFrame("/frame")
+	site := c.lon.machine.site
+	isDeletedFromVolumes := func() bool {
+		deletions := mustGet(c.lon.newView().ListExecutableDeletions(site, 0, core.MaxListCount))
+		require.Len(t, deletions, 1)
+		return deletions[0].FromVolumes
+	}
+	c.lon.requireSuccess(c.lon.newAddLocation("/frame", core.LocationBucket))
+	c.lon.requireSuccess(c.lon.newDropLocation("/frame", site.Location()))
+	c.stabilizeAll()
+	require.True(t, isDeletedFromVolumes())
+	c.lon.requireSuccess(c.lon.newAddLocation("/frame", site.Location()))
+	require.False(t, isDeletedFromVolumes())
+}
+
 func TestExpiryFollowsTheCurrentPolicy(t *testing.T) {
 	s := newTestCluster(t).lon
 	s.saveFrame("/frame")

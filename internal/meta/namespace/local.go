@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -53,6 +54,21 @@ func (v *View) ListDeletions(after uint64, limit int) ([]Deletion, error) {
 		stored := decodeMessage[pb.StoredQueuedDeletion](v, value)
 		return Deletion{Sequence: getKeyNumber(key, 0), Chunk: stored.Deletion, FromVolumes: stored.FromVolumes, FromBucket: stored.FromBucket}
 	}), nil)
+}
+
+// ListExecutableDeletions is ListDeletions without FromVolumes for the drop of a copy that is listed at site again. The copy
+// that was added then has a newer stamp, but a rollback of the volumes can replace it by the dropped one, which an audit accepts.
+func (v *View) ListExecutableDeletions(site core.SiteID, after uint64, limit int) ([]Deletion, error) {
+	deletions, err := v.ListDeletions(after, limit)
+	for index, deletion := range deletions {
+		if !deletion.FromVolumes || deletion.Chunk.GetBelowGeneration() == 0 {
+			continue
+		}
+		if indexed := v.findChunk(deletion.Chunk.GetId()); indexed != nil {
+			deletions[index].FromVolumes = !core.GetLocations(v.loadChunk(indexed)).Contains(site.Location())
+		}
+	}
+	return finishRead(v, deletions, err)
 }
 
 // enqueueDeletion ignores a deletion without a target. The caller writes the local state.
