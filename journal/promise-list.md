@@ -1,25 +1,25 @@
 # Promises at 1c2dda9
 
-This is a model-written list of what the project's brief and the manual (README.md, CHANGELOG.md, docs/, client/, examples/) promise a user or an operator. The manual at that commit is the exact wording; each source is given as [file: heading], and the last section has the limits.
+This is a model-written list of what the project's requirements and the manual (README.md, CHANGELOG.md, docs/, client/, examples/) promise a user or an operator. The manual at that commit is the exact wording; each source is given as [file: heading], and the last section has the limits.
 
-## The brief
+## The requirements
 
-- B1. A file created at any site appears at every other site under the same path. [brief: opening]
-- B2. Its bytes are pulled on first read or pushed ahead by declarative rules, such as path patterns. [brief: opening]
-- B3. A published manifest shows up on the owning site's timeline within 5 s. [brief: opening]
-- B4. No name appears before its bytes can be read, and no old frame is served after a re-render. [brief: opening]
-- B5. The system serves six sites 80 to 250 ms apart, 2,400 artists, 18,000 render nodes, 4 PB, 300 million files and 40,000 frames a minute. [brief: opening]
-- B6. Each site has a replica of the whole namespace; each file has versioned instances on site volumes or in a shared object store. [brief: opening]
-- B7. With 30,000 files a minute created in one directory, replication to five sites keeps up and manifests still arrive within 5 s. [brief: Failures at scale]
-- B8. When 3,000 nodes at a remote site open one 20 GB texture set at once, each file crosses the WAN once. [brief: Failures at scale]
-- B9. While objectives over millions of paths are re-evaluated and files are overwritten, no stale instance is served as current. [brief: Failures at scale]
-- B10. A write is saved once close or fsync returns, and then survives any crash of any single machine or site. [brief: Promises]
-- B11. A path is visible at a site only once its content at that version is retrievable. [brief: Promises]
-- B12. At any site a file's version never goes backwards; an open returns the version that the site's namespace shows, or a newer one. [brief: Promises]
-- B13. Changes from a connected site appear everywhere within 5 s at normal load. [brief: Promises]
-- B14. A cut-off site keeps serving its own files and its local up-to-date instances. [brief: Promises]
-- B15. Fetches and namespace changes that need an unreachable site fail with an error, and never return stale or partial data. [brief: Promises]
-- B16. The system itself is written in Go. [brief: last paragraph]
+- B1. A file created at any site appears at every other site under the same path. [requirements: opening]
+- B2. Its bytes are pulled on first read or pushed ahead by declarative rules, such as path patterns. [requirements: opening]
+- B3. A published manifest shows up on the owning site's timeline within 5 s. [requirements: opening]
+- B4. No name appears before its bytes can be read, and no old frame is served after a re-render. [requirements: opening]
+- B5. The system serves six sites 80 to 250 ms apart, 2,400 artists, 18,000 render nodes, 4 PB, 300 million files and 40,000 frames a minute. [requirements: opening]
+- B6. Each site has a replica of the whole namespace; each file has versioned instances on site volumes or in a shared object store. [requirements: opening]
+- B7. With 30,000 files a minute created in one directory, replication to five sites keeps up and manifests still arrive within 5 s. [requirements: Failures at scale]
+- B8. When 3,000 nodes at a remote site open one 20 GB texture set at once, each file crosses the WAN once. [requirements: Failures at scale]
+- B9. While objectives over millions of paths are re-evaluated and files are overwritten, no stale instance is served as current. [requirements: Failures at scale]
+- B10. A write is saved once close or fsync returns, and then survives any crash of any single machine or site. [requirements: Promises]
+- B11. A path is visible at a site only once its content at that version is retrievable. [requirements: Promises]
+- B12. At any site a file's version never goes backwards; an open returns the version that the site's namespace shows, or a newer one. [requirements: Promises]
+- B13. Changes from a connected site appear everywhere within 5 s at normal load. [requirements: Promises]
+- B14. A cut-off site keeps serving its own files and its local up-to-date instances. [requirements: Promises]
+- B15. Fetches and namespace changes that need an unreachable site fail with an error, and never return stale or partial data. [requirements: Promises]
+- B16. The system itself is written in Go. [requirements: last paragraph]
 
 ## Core guarantees
 
@@ -218,7 +218,7 @@ This is a model-written list of what the project's brief and the manual (README.
 - K5. `shotfs demo` starts three sites, delivers, re-renders and verifies a shot, and cleans up. [README.md: Try it]
 - K6. `dev up` needs no root and returns once ready; `dev down` keeps the data; clusters can run side by side. [docs/dev-cluster.md: opening]
 
-## Where the manual promises less than the brief
+## Where the manual promises less than the requirements
 
 "Opt-in" marks a limit that default settings do not reach.
 

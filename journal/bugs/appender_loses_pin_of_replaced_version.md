@@ -1,6 +1,6 @@
 # An appender lost the pin of its content
 
-- **Found by:** the tester `mount and clients`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `pread` gave EIO after an append to a file that another mount had replaced.
 - **Cause:** The pin moved to the new version, which lacked the opened chunks.
 - **Fix:** The earlier pin stays unless the current version is seen to have them.

@@ -1,6 +1,6 @@
 # A descriptor undid `cp`, `import` or `restore`
 
-Found by the `tclients` tester, a model. A lock holder replaced its open file with `shotfs cp` and wrote one byte, which brought back the old content. `cp` also failed on a destination that was open and had never been saved.
+Found by a tester, a model. A lock holder replaced its open file with `shotfs cp` and wrote one byte, which brought back the old content. `cp` also failed on a destination that was open and had never been saved.
 
 - **Cause.** These commands save without a descriptor, and only a descriptor's save moved the mount's other opens. `cp` opened an unsaved destination without its draft.
 - **Fix.** Each command reports its overwrites to the mount, which moves the unchanged writable descriptors. `cp` opens the destination through its draft.

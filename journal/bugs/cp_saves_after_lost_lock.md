@@ -1,6 +1,6 @@
 # `cp`, `import` and `restore` saved under a lost lock
 
-Found by the `tclients` tester, a model. After a mount's pause of 30 s, `flock LOCK shotfs cp ...` exited with 0 and undid the next holder's update.
+Found by a tester, a model. After a mount's pause of 30 s, `flock LOCK shotfs cp ...` exited with 0 and undid the next holder's update.
 
 - **Cause.** Only system calls checked their caller's locks. Commands that the mount runs did not, and those with a key never asked the mount.
 - **Fix.** Tree jobs and mounted commands carry the caller's lock check. A command with a key, and `restore` with its own lease, ask the mount before each change, which requires a renewal within the last 15 s.

@@ -1,6 +1,6 @@
 # A drain waited for an unreachable site
 
-- **Found by:** the tester `recovery and storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `node drain` did not end at a site that had restarted while another was down.
 - **Cause:** Deleting a moved copy needed the permission to delete garbage, which waits for every site and stamp.
 - **Fix:** A move relies on the targets' confirmations, not on chunk statuses. It now requires only that the meta nodes have accepted the disk as

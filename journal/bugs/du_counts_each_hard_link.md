@@ -1,6 +1,6 @@
 # `du` counted each hard link
 
-Found by the `clients` tester, a model. One 1 MB file with ten names gave 10 MB.
+Found by a tester, a model. One 1 MB file with ten names gave 10 MB.
 
 - **Cause.** The survey added a file for each entry.
 - **Fix.** A survey adds a file with several names once, for every command that uses it.

@@ -1,6 +1,6 @@
 # `exec` missed the denied listing of an input directory
 
-Found by the `tpipeline` tester, a model. A task that ignored the failure of `cp -R textures work/` passed.
+Found by a tester, a model. A task that ignored the failure of `cp -R textures work/` passed.
 
 - **Cause.** `recordDeniedSearch` ignored an open with `O_DIRECTORY`.
 - **Fix.** It counts that open too. The denied listing of a directory that can be searched still does not count, because `mkdir -p` and SQLite

@@ -1,6 +1,6 @@
 # `exec` missed opens that were denied
 
-Found by the `clients` tester, a model. A task passed with an unread input and the previous render's frames.
+Found by a tester, a model. A task passed with an unread input and the previous render's frames.
 
 - **Cause.** The kernel refuses such an open without a request to the mount.
 - **Fix.** While a task runs, the mount repeats the check at the lookup of a file and at the GETATTR of a directory (`denied_opens.go`). `__pycache__` is exempt. [Renames](exec_misses_refused_rename.md) and [other refusals](exec_misses_other_refusals.md) followed.

@@ -1,6 +1,6 @@
 # A copy into its own source never ended
 
-Found by the `clients` tester, a model. `export DIR DIR/backup` nested directories until it was killed.
+Found by a tester, a model. `export DIR DIR/backup` nested directories until it was killed.
 
 - **Cause.** `import` and `export` had no check of overlap.
 - **Fix.** Both refuse a destination at or below the source, also through another mount with the same configuration file.

@@ -1,6 +1,6 @@
 # One unreadable xattr stopped the export of a directory
 
-Found by the `access` tester, a model. 0 of 10 readable frames were copied.
+Found by a tester, a model. 0 of 10 readable frames were copied.
 
 - **Cause.** An entry's error ended the listing.
 - **Fix.** The entry carries its error, and only it fails.

@@ -1,6 +1,6 @@
 # A killed export's leftover replaced the real file
 
-Found by the `clients` tester, a model. A tree that held such a leftover was exported with its partial content under the real name.
+Found by a tester, a model. A tree that held such a leftover was exported with its partial content under the real name.
 
 - **Cause.** The temporary name followed from the file's name alone, so the copy of the leftover replaced the temporary file.
 - **Fix.** The name has a random suffix, and leftovers are found by their prefix. Skipping such names in the source was dropped, because two concurrent exports would still share a name.

@@ -1,6 +1,6 @@
 # A state transfer discarded offline saves without consent
 
-- **Found by:** the tester `recovery and outage fixes`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A site ran once with all its disks unmounted. Back on the real ones, it replaced its offline saves with a peer's state.
 - **Cause:** The empty start forked the site's stream. The recovery asked for consent only after the transfer.
 - **Fix:** A site in offline mode, or whose stamps show unreplicated saves, needs `--restored` before the transfer. It needs none if a head or a

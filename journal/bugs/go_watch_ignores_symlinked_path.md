@@ -1,6 +1,6 @@
 # `Client.Watch` ignored a path through a symbolic link
 
-Found by the `clients` tester, a model. The timeline printed no publish.
+Found by a tester, a model. The timeline printed no publish.
 
 - **Cause.** The unresolved name was compared with physical paths.
 - **Fix.** It resolves the existing prefix first. [A redirected link](watch_ignores_redirected_symlink.md) needed another fix.

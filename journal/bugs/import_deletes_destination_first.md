@@ -1,6 +1,6 @@
 # `import` removed the destination first
 
-Found by the `clients` tester, a model. A hard-linked file was missing during its upload, and after a kill.
+Found by a tester, a model. A hard-linked file was missing during its upload, and after a kill.
 
 - **Cause.** The name was unlinked before its replacement existed.
 - **Fix.** Files, links and symbolic links are created under a temporary name and renamed.

@@ -1,6 +1,6 @@
 # `import` with a key copied a half-written frame
 
-Found by the `tclients` tester, a model. With a source inside a mount, it saved bytes that were never a version, and exited with 0.
+Found by a tester, a model. With a source inside a mount, it saved bytes that were never a version, and exited with 0.
 
 - **Cause.** Only the copy without a key asked the source's mount about unsaved changes.
 - **Fix.** Both use the same check.

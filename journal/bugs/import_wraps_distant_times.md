@@ -1,6 +1,6 @@
 # `import` wrapped distant times
 
-Found by the `clients` tester, a model. A modification time in 2300 became 1715.
+Found by a tester, a model. A modification time in 2300 became 1715.
 
 - **Cause.** `Timespec.Nano` overflows.
 - **Fix.** It clamps with the function that the mount uses.

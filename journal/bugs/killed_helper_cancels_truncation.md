@@ -1,6 +1,6 @@
 # A killed child that inherited a descriptor cancels a truncation
 
-- **Found by:** the tester `save and lock fixes`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** After `exec 3>f; sleep 30 & kill $!; wait; exec 3>&-` the close gives EIO and `f` keeps its content. 1c2dda9 emptied it.
 - **Cause:** The fix for [a killed job](killed_job_empties_its_output.md) takes any child that has called execve for the job (`inspectJob`).
 - **Fix:** A background command counts as the job only if the file is its output. A script's shell starts such a command with SIGINT and SIGQUIT

@@ -1,6 +1,6 @@
 # A killed job with a surviving child empties its output
 
-- **Found by:** the tester `save and lock fixes`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Under dash, `job > f` empties `f` if the job is killed before its first write and its child exits later. 1c2dda9 has it too.
 - **Cause:** The shell's close defers to the child, and `isJobKilled` holds only for a close by the opener.
   `flock f job >f` and `exec 3>f; job >&3` emptied `f` too, because the opener's exit always saved.

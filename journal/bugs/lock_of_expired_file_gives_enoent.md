@@ -1,6 +1,6 @@
 # A lock on an open, deleted file gave ENOENT
 
-- **Found by:** the tester `recorded history`, a model. 1c2dda9 has it too.
+- **Found by:** a tester, a model. 1c2dda9 has it too.
 - **Symptom:** Under `keep_versions: 0`, a waiter's `flock` failed with ENOENT once the holder had replaced or unlinked the file. So did `fchmod` on another mount.
 - **Cause:** A lease pins the chunks of an open version, but not its inode. That expired at the owner, with its locks.
 - **Fix:** At cluster version 4 the locks outlive the inode, and the site that allocated its ID grants them. A change of attributes applies to the descriptor alone.

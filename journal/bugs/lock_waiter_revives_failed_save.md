@@ -1,6 +1,6 @@
 # A lock waiter saved another process's failed bytes over a newer version
 
-- **Found by:** the tester `recorded history`, a model. 1c2dda9 passes.
+- **Found by:** a tester, a model. 1c2dda9 passes.
 - **Symptom:** A holder wrote through a second descriptor, whose close failed in a cut. Another site then locked and saved. A waiter on the first mount
   got the lock, read the failed bytes, and its unlock saved them.
 - **Cause:** The waiter's descriptor kept the draft. The writer's handle was gone at the unlock, so no failed unlock was recorded, and the next lock kept the changes.

@@ -1,6 +1,6 @@
 # A new file with over 4,096 xattrs could not be saved
 
-- **Found by:** the tester `mount and clients`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The close gave EFBIG.
 - **Cause:** All were merged into one change, past its limit.
 - **Fix:** At that limit the file is saved, and further xattrs are changes of their own.

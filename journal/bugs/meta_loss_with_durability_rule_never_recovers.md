@@ -1,6 +1,6 @@
 # A durability rule stopped automatic recovery
 
-- **Found by:** the tester `recovery and storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** After an unreplicated `mkdir` and the loss of its meta disks, a site demanded `--restored`, although no save was missing.
 - **Cause:** With any `durability` rule, the stamps counted every own record as an acknowledged save.
 - **Fix:** The leader stamps the position after the last commit, rename or link that waited for no second site. A new leader counts all earlier

@@ -1,6 +1,6 @@
 # An election bypassed the guard of `site offline`
 
-- **Found by:** the tester `recovery and storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A site with every link up entered offline mode.
 - **Cause:** A new leader had no heartbeat yet.
 - **Fix:** It waits for one during its first 3 s.

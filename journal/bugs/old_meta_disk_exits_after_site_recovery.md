@@ -1,6 +1,6 @@
 # A meta node exited after a forced recovery without it
 
-- **Found by:** the tester `recovery and storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** It exited at every start instead of catching up.
 - **Cause:** Its log had committed entries that the group lacked. By reading, a leader whose own log write lagged also told a restarted follower so.
 - **Fix:** The node renames its Raft directory and joins as an empty one, if the site serves or it has `--restored`. Otherwise it may have the right

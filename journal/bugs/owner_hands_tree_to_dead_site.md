@@ -1,6 +1,6 @@
 # `owner` handed a tree to a dead site
 
-- **Found by:** the tester `recovery and storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** The tree became read-only, and could not be taken back.
 - **Cause:** Nothing involved the new owner.
 - **Fix:** The command sends a durable mutation. The leader needs an answer of the new owner before it commits, and returns once that site has applied

@@ -1,6 +1,6 @@
 # A power loss dropped freshly pinned chunks
 
-Found by the `tstripes` tester, a model. A site that was cut off after `prefetch --pin`, and then lost power, gave EIO for the pinned file.
+Found by a tester, a model. A site that was cut off after `prefetch --pin`, and then lost power, gave EIO for the pinned file.
 
 - **Cause.** The disk cache never synced.
 - **Fix.** A pin syncs the chunk's file and its directories.

@@ -1,6 +1,6 @@
 # A reader got zeros while a lock moved its file
 
-- **Found by:** the tester `mount and clients`, a model. CI showed the second cause.
+- **Found by:** a tester, a model. CI showed the second cause.
 - **Symptom:** A read returned zeros in place of the last lines.
 - **Cause:** The new size reached the kernel while it still had the old last page, and the mount stored a zero to extend it.
   With that fixed, a rarer race remained. By the kernel's code, `read` takes its cached pages first and the size afterwards, and can sleep in between.

@@ -1,6 +1,6 @@
 # A renamed new file kept its old name on one mount
 
-- **Found by:** the tester `mount and clients`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** That mount listed a name that no other had.
 - **Cause:** An unnamed draft was shown although a later open had truncated it.
 - **Fix:** Lookups, listings and exclusive creates skip such a draft.

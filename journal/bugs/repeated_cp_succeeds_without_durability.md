@@ -1,6 +1,6 @@
 # A repeated copy succeeded without being durable
 
-Found by the `clients` tester, a model. At a cut-off site the second `shotfs cp` exited with 0, and the copy was lost with the site.
+Found by a tester, a model. At a cut-off site the second `shotfs cp` exited with 0, and the copy was lost with the site.
 
 - **Cause.** The flush was skipped if this run had changed nothing.
 - **Fix.** `cp`, `Client.Copy`, `Client.RemoveAll` of a missing name and `restore --at` always end with the flush. The script covers only `cp`.

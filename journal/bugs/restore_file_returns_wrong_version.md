@@ -1,6 +1,6 @@
 # `restore FILE` returned the wrong version
 
-Found by the `clients` tester, a model. After a save that kept a backup name, it went two states back. After the replacement of a hard-linked file, it gave a partial version of the temporary file.
+Found by a tester, a model. After a save that kept a backup name, it went two states back. After the replacement of a hard-linked file, it gave a partial version of the temporary file.
 
 - **Cause.** It knew only of inodes that had lost their last name, and otherwise took the previous version under any name.
 - **Fix.** The history of the name decides. A previous holder that has moved or changed is restored by the code of `--at`. A version that the name never held needs `--version`, and a path that was renamed away needs `--at`.

@@ -1,6 +1,6 @@
 # `restore` stopped at a durability or residency boundary
 
-Found by the `tclients` tester, a model. If a file had moved into `durability: site` or a confined tree, `--dry-run` passed, and every `restore --at` failed midway. A deleted file could not return once its directory had left `durability: site`.
+Found by a tester, a model. If a file had moved into `durability: site` or a confined tree, `--dry-run` passed, and every `restore --at` failed midway. A deleted file could not return once its directory had left `durability: site`.
 
 - **Cause.** `restore` moved or undeleted the inode, which the rules refuse as they refuse a rename, and it had no fallback.
 - **Fix.** After such a refusal it copies the version, as `mv` does. With `--at`, it creates such a directory anew.

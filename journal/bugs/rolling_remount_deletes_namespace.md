@@ -1,6 +1,6 @@
 # A rolling remount deleted the only namespace
 
-- **Found by:** the tester `recovery and outage fixes`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** A site without a bucket served an empty namespace on unmounted disks. Each meta node that then restarted on its real disk deleted its
   state.
 - **Cause:** [A diverged node](old_meta_disk_exits_after_site_recovery.md) took a serving group as proof that its own entries were obsolete. A site

@@ -1,6 +1,6 @@
 # An SMB reconnect saved a partial file
 
-- **Found by:** the tester `save and lock path`, a model. 1c2dda9 has it too.
+- **Found by:** a tester, a model. 1c2dda9 has it too.
 - **Symptom:** An SMB client reconnects during an overwrite while its old connection is still open. Its partial file becomes the current version.
   A logoff or a tree disconnect with the file open took the same path.
 - **Cause:** The mount recognized an interrupted SMB writer by its closed connection, and this one is still open.

@@ -1,6 +1,6 @@
 # A leader without the bucket in its configuration skipped the archive
 
-- **Found by:** the tester `recovery and storage`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** Acknowledged saves were missing after a rebuild.
 - **Cause:** Only the leader's own file decided whether an archive was required.
 - **Fix:** A meta node of a single site without a bucket asks the volumes every second. If one uses a bucket, durable changes fail and `status` says

@@ -1,6 +1,6 @@
 # The timeline example dropped an unreachable manifest
 
-Found by the `clients` tester, a model. A shot that was read during a cut never appeared.
+Found by a tester, a model. A shot that was read during a cut never appeared.
 
 - **Cause.** It logged the error and stored the cursor.
 - **Fix.** It retries after EIO.

@@ -1,6 +1,6 @@
 # A start without any disk forked the stream of offline saves
 
-- **Found by:** the tester `recovery and outage fixes`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** With its meta and volume disks unmounted, a site served without its offline saves. Back on its real disks it
   [kept them](forked_site_discards_offline_saves.md), but the operator had to give up either them or the other sites.
 - **Cause:** Only the unmounted disks knew of the saves. The empty site recovered from its peer, and emitted other records at their positions.

@@ -1,6 +1,6 @@
 # `verify` ignored frames behind symbolic links
 
-Found by the `clients` tester, a model. It passed a sequence whose frame could not be read.
+Found by a tester, a model. It passed a sequence whose frame could not be read.
 
 - **Cause.** It counted a link as present, but read only regular files.
 - **Fix.** It syncs and checks the targets of links to files and directories, except for ancestors of the tree and targets outside every mount.

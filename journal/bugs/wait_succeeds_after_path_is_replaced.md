@@ -1,6 +1,6 @@
 # `wait` succeeded once its path was replaced
 
-Found by the `clients` tester, a model. A save by rename ended it with "aligned: 0 files".
+Found by a tester, a model. A save by rename ended it with "aligned: 0 files".
 
 - **Cause.** It resolved the path once.
 - **Fix.** It resolves the path after each survey, and starts again if a symbolic link was redirected.

@@ -1,6 +1,6 @@
 # A cursor from before a recovery skipped events
 
-Found by the `clients` tester, a model. A resumed watch skipped 5 of 5 new manifests.
+Found by a tester, a model. A resumed watch skipped 5 of 5 new manifests.
 
 - **Cause.** A cursor had only positions, and a recovered site reuses those of lost records.
 - **Fix.** A cursor ends with a digest of the hashes of its records. One that is ahead or differs is expired.

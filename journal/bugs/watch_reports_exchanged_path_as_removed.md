@@ -1,6 +1,6 @@
 # `watch` reported an exchanged path as removed
 
-Found by the `tpipeline` tester, a model. After `mv --exchange staging/sh010 shows/sh010`, the last event of the new manifest was `removed`. 1c2dda9 did not have this.
+Found by a tester, a model. After `mv --exchange staging/sh010 shows/sh010`, the last event of the new manifest was `removed`. 1c2dda9 did not have this.
 
 - **Cause.** An exchange is two renames. The filter made a removal of the one that left the watched path, after the other had filled it.
 - **Fix.** The removals of an exchange precede its other events. A watch without a key, which can hide either path, gets removals and saves instead of renames.

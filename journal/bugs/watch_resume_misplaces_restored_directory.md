@@ -1,6 +1,6 @@
 # A resumed watch skipped the saves in a restored directory
 
-Found by the `tclients` tester, a model. After `mv`, `rm -r` and `restore --at`, a resumed watch printed only the removal. No release had this bug.
+Found by a tester, a model. After `mv`, `rm -r` and `restore --at`, a resumed watch printed only the removal. No release had this bug.
 
 - **Cause.** The paths of directories were cached for a batch of records, which only a rename ended. A restore names a directory without a rename.
 - **Fix.** Any change of a cached directory's name clears the cache.

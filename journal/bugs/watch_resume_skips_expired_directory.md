@@ -1,6 +1,6 @@
 # A resumed watch skipped the events of an expired directory
 
-Found by the `clients` tester, a model. With `keep_versions: 0`, the removal of a manifest was dropped.
+Found by a tester, a model. With `keep_versions: 0`, the removal of a manifest was dropped.
 
 - **Cause.** The path needed the inode of the directory.
 - **Fix.** The later record of its removal has its name; see [the moved directory](watch_resume_skips_moved_directory.md).

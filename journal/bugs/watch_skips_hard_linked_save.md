@@ -1,6 +1,6 @@
 # `watch` skipped the save of a hard-linked file
 
-Found by the `clients` tester, a model. After `cp -al`, an overwritten manifest gave no event.
+Found by a tester, a model. After `cp -al`, an overwritten manifest gave no event.
 
 - **Cause.** A record's event has only the file's newest name.
 - **Fix.** The watcher reports a new version under every name that the file had at that record.

@@ -1,6 +1,6 @@
 # A watch without a key missed trees from `cp -a` and `import`
 
-Found by the `tclients` tester, a model. It never reported another user's world-readable manifests.
+Found by a tester, a model. It never reported another user's world-readable manifests.
 
 - **Cause.** Both programs fill a directory of mode 0700 and set its mode last. The watch hid those saves, and a change of permissions had no event.
 - **Fix.** On request, the change feed includes changes of a directory's permissions. The mount reports a directory that became listable like one that was moved in.

@@ -1,6 +1,6 @@
 # A watch without a key misjudged search-only directories
 
-Found by the `tpipeline` tester, a model. After `chmod 711 vendor`, a watch above it reported later saves in `vendor/sh010`, but not the manifest that was already there.
+Found by a tester, a model. After `chmod 711 vendor`, a watch above it reported later saves in `vendor/sh010`, but not the manifest that was already there.
 
 - **Cause.** A change of permissions was judged by the right to list its directory, and an event by the right to search its ancestors.
 - **Fix.** Both need search permission above the watched path, and list permission from there down. The tester's script expected the

@@ -1,6 +1,6 @@
 # The end of a worker pool discards a job's output
 
-- **Found by:** the tester `save and lock fixes`, a model.
+- **Found by:** a tester, a model.
 - **Symptom:** `python3 job.py > f` exits with 0 and `f` keeps its previous version, in 3 of 10 jobs whose `with multiprocessing.Pool()` workers print. 1c2dda9 has it too.
 - **Cause:** The end of the block sends SIGTERM to idle workers. They have written, so `decideClose` discards the draft.
 - **Fix:** The parent's exit status decides such a kill (`mount/jobs.go`). That covers only SIGTERM to a worker that runs its parent's program, which is
