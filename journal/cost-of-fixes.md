@@ -42,7 +42,7 @@ Each is one run on three cores of a busy machine.
 ## Speed at peak
 
 Commits 1c2dda9 and 828c4f9 ran alternately, three times each, on an otherwise idle AMD EPYC VM with 32 vCPUs. Each run was the
-[studio's mix](../docs/performance.md#publishing-in-a-studios-mix) with 4 mounts per site, on tmpfs. One process then wrote 64 MiB in calls of three sizes, timed without the close.
+[studio's mix](performance-runs.md#publishing-in-a-studios-mix) with 4 mounts per site, on tmpfs. One process then wrote 64 MiB in calls of three sizes, timed without the close.
 No run had a wrong read or a failure.
 
 | Figure | 1c2dda9 | 828c4f9 |
