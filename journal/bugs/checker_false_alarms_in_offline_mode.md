@@ -1,7 +1,7 @@
 # The checker raised two false alarms for a destroyed offline site
 
-- **Found by** the tester "ci", a model. Each failed `TestPromisesHoldInOfflineMode` in 1 of 12 runs.
-- **Checked by** the tester "recovery and outage fixes", a model. It judged the second fix justified, and the first slightly weaker but limited to such stages.
+- **Found by** a tester, a model. Each failed `TestPromisesHoldInOfflineMode` in 1 of 12 runs.
+- **Checked by** a tester, a model. It judged the second fix justified, and the first slightly weaker but limited to such stages.
 
 | Alarm | Cause | Fix | Test |
 | --- | --- | --- | --- |

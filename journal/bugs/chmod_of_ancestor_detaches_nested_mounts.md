@@ -1,6 +1,6 @@
 # A `chmod` on another mount detached a container's nested mounts
 
-- **Found by** the tester "names", a model.
+- **Found by** a tester, a model.
 - **Symptom.** After `chmod g+w show` elsewhere, a container's scratch mount below `show` was gone, and once a read-only bind mount too (F18).
 - **Cause.** For 2 s after a directory's permissions changed, each thread's first request below it got ESTALE, so that the kernel would check them again.
   If that request revalidates an entry, the kernel detaches every mount on or below it.

@@ -1,6 +1,6 @@
 # `exec` missed a failed `shotfs cp` or `rm`
 
-Found by the `mount and clients` tester, a model. A task that ignored a failed copy passed.
+Found by a tester, a model. A task that ignored a failed copy passed.
 
 - **Cause.** Tree jobs did not record their failures.
 - **Fix.** A job adds its failure to the caller's tasks.

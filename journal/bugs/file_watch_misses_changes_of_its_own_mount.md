@@ -1,6 +1,6 @@
 # An inotify watch on a file missed its own mount's writes
 
-- **Found by** the tester "names", a model.
+- **Found by** a tester, a model.
 - **Symptom.** A watch on a file got no IN_MODIFY or IN_CLOSE_WRITE (F3).
 - **Cause.** A watch belongs to one kernel inode. A writer gets another, because readers must keep their version (P7).
 - **Fix.** A watch keeps the kernel from forgetting its node. After a save, a close, a change of attributes or a removal, the mount raises the event on the

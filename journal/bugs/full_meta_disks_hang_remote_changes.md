@@ -1,6 +1,6 @@
 # With a site's meta disks full, each change between sites waited 30 s
 
-- **Found by** the tester "meta", a model.
+- **Found by** a tester, a model.
 - **Symptom.** `mkdir` at van in lon's directory, and at lon in van's, gave EIO after 30 s instead of ENOSPC. van's took effect at lon, and `status` called van ready (O2, G8, M2).
 - **Cause.** A full site cannot import, but sent ordinary heartbeats, so both sides waited for a catch-up that could not happen.
 - **Fix.** After an import fails for lack of space, the site forwards no change and says so in its heartbeats. The others count that as an outage

@@ -1,6 +1,6 @@
 # An `rmdir` at a lagging site hid another directory
 
-- **Found by** the tester "names", a model.
+- **Found by** a tester, a model.
 - **Symptom.** lon exchanged a full and an empty directory while van removed one of the names. The full one then listed as empty on van's mount (B1, G12).
 - **Cause.** The owner removed by name, and the kernel marked the inode that it had looked up as dead.
 - **Fix.** [A new node](restored_directory_stays_empty.md) would have repaired paths, but left a process inside the full directory with an empty one. So the request names

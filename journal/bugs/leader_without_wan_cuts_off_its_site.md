@@ -1,6 +1,6 @@
 # A leader without a WAN route cut off its whole site
 
-- **Found by** the tester "meta", a model.
+- **Found by** a tester, a model.
 - **Symptom.** With only lon's leader cut off from the other sites, every save at lon failed and nothing arrived there (G16, G5).
 - **Cause.** Only the leader talks to other sites, and leadership moved only for a disk.
 - **Fix.** Once all peers have been silent for 1.5 s, the leader asks each voter, itself included, whether it reaches the leader of another site.

@@ -1,6 +1,6 @@
 # A rename borrowed a whole directory
 
-- **Found by** the tester "ci", a model, from a failure of `TestPromisesHoldUnderFaults`.
+- **Found by** a tester, a model, from a failure of `TestPromisesHoldUnderFaults`.
 - **Symptom.** While mum was down, van's `link`, `rename` and `mkdir` gave EIO in a directory that van owns (G16).
 - **Cause.** mum had lost a race to move a name out of that directory. A rename without a source needs only the source's directory,
   to order its ENOENT. A task that already held objects was never forwarded, so it borrowed that directory, and its site failed before the return.

@@ -1,6 +1,6 @@
 # A meta node with read errors kept failing its mounts
 
-- **Found by** the tester "meta", a model.
+- **Found by** a tester, a model.
 - **Symptom.** With EIO from one follower's disk, every read failed on the mounts that used it, and `status` had no problem (G16).
 - **Cause.** Pebble ends the process on a corrupt block, but returns an I/O error to the reader. That became a final answer, and the mounts' probes read no table.
 - **Fix.** A failed read of a table stops the node, with the cause in its log, so `status` lists it as down. Reads that are in progress fail as "unavailable",

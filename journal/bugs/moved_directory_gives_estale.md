@@ -1,6 +1,6 @@
 # Renaming a directory that another mount had moved gave ESTALE
 
-- **Found by** the tester "core history", a model.
+- **Found by** a tester, a model.
 - **Symptom.** A mount that knew the old path failed each rename to another parent, and a `stat` during any other such rename (G16, F18).
 - **Cause.** The kernel kept the expired entry under the old parent, and cannot move it while a rename holds the rename mutex.
 - **Fix.** If the caller is renaming, or a rename between directories is in progress, the LOOKUP first removes the former entry.

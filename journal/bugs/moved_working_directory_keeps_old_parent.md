@@ -1,6 +1,6 @@
 # `..` named the old parent after another mount moved a directory
 
-- **Found by** the tester "names", a model.
+- **Found by** a tester, a model.
 - **Symptom.** In a shell whose directory another mount had moved, `rm ../cut` removed the old parent's file (G5, B13).
 - **Cause.** The kernel resolves `..` from its own entry, which moves only when the new name is looked up.
 - **Fix.** Before it resolves `..` the kernel checks search permission, with a GETATTR unless the directory's name is delegated.

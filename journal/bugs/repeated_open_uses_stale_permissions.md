@@ -1,6 +1,6 @@
 # A repeated open used the lookup of a refused one
 
-- **Found by** the tester "names", a model.
+- **Found by** a tester, a model.
 - **Symptom.** An open with `O_TRUNC` got EACCES 6 s after another mount had run `chmod 666` (G4, F18).
 - **Cause.** The kernel refuses an open without a request, so the answers for its lookups remained. The next call with equal registers passed for the same call's second lookup.
 - **Fix.** An answer is used again only if it lets the caller read and write the file, so that an OPEN must follow. A rename between two directories

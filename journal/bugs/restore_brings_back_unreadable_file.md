@@ -1,6 +1,6 @@
 # `restore` brought back a file without any copy
 
-Found by the `recovery and storage` tester, a model. After a retirement it exited with 0, and reads of the file gave EIO.
+Found by a tester, a model. After a retirement it exited with 0, and reads of the file gave EIO.
 
 - **Cause.** An undeletion did not check the locations of its chunks.
 - **Fix.** The owner refuses it. `restore DIRECTORY` restores the rest, names the file and exits with 1. `--version` undeletes and commits in one step, so that a lost last version does not block an earlier one.

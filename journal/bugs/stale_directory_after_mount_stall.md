@@ -1,6 +1,6 @@
 # `chdir` entered a replaced directory after the mount had stalled
 
-- **Found by** the tester "mount and clients", a model, from a limit in the manual.
+- **Found by** a tester, a model, from a limit in the manual.
 - **Symptom.** The mount stalled for 2.5 s just before it replied to a LOOKUP, and another mount exchanged that directory. A later `chdir` entered the old one (G4, B12).
 - **Cause.** The kernel counts an entry's timeout from the reply, so the entry outlived its delegation.
 - **Fix.** No check before the reply helps, because the stall is inside its write. But a walk must also check the parent's permissions, whose
