@@ -21,7 +21,8 @@ type Bucket struct {
 	MutualTLS bool `yaml:"mutual_tls,omitempty"`
 	// Redundancy is RedundancyMultiSite if the service itself survives the loss of a site. A rule can then make it a
 	// file's only location, which frees the sites' disks. It is off by default because shotfs cannot check the claim, and
-	// those files are unreadable during an outage of the bucket. See journal/archive.md.
+	// those files are unreadable during an outage of the bucket. Turn it on to archive finished shows on such a
+	// service. See journal/archive.md.
 	Redundancy string `yaml:"redundancy,omitempty"`
 	// StorageClass is that of chunks. Empty leaves it to the service.
 	StorageClass string `yaml:"storage_class,omitempty"`

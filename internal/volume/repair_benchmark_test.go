@@ -23,7 +23,10 @@ import (
 var (
 	repairStripeCount = flag.Int("stripes", 200, "the stripes of 4 MiB in BenchmarkRepair")
 	repairSaveRate    = flag.Int("save-rate", 10, "the chunks of 4 MiB that BenchmarkRepair saves a second, or zero")
-	usesHardDisks     = flag.Bool("hard-disks", false, "give each volume of BenchmarkRepair the timing of a hard disk")
+
+	// usesHardDisks shows where saves queue behind a repair's reads. It is off because the emulated seeks hide the repair's CPU cost.
+	// Turn it on after a change to the scheduling of a volume's disk. See journal/repair-and-saves.md.
+	usesHardDisks = flag.Bool("hard-disks", false, "give each volume of BenchmarkRepair the timing of a hard disk")
 )
 
 // measureSaves saves copies of content at repairSaveRate during run. It returns the 99th percentile of their latencies, in milliseconds.

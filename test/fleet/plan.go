@@ -39,6 +39,9 @@ const (
 )
 
 // plan is plan.yaml with the inventory. real-peak.yaml, ruled-shots.yaml, small-files.yaml and studio.yaml explain its keys.
+//
+// main_job_only leaves the machines to the main job. It is off because it omits the history check and the other clients' load.
+// Turn it on to measure the main job against the hardware's limit, or to set a policy. See journal/real-peak.md.
 type plan struct {
 	Topology         devcluster.Topology       `yaml:"topology"`
 	MachineCounts    map[string]map[string]int `yaml:"machines"` // By site and role.

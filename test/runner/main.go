@@ -15,6 +15,8 @@ import (
 	"time"
 )
 
+// -quick gives a result in minutes, and is off because it omits the costly tests. Turn it on between edits. -lint overlaps the linters
+// with the tests, and is off because it installs programs. Turn it on in CI. See journal/ci.md.
 var (
 	filter         = flag.String("run", "", "run only the jobs whose name matches this regular expression")
 	repeatCount    = flag.Int("count", 1, "run each job this many times, and list the failure rates")

@@ -44,8 +44,12 @@ Mixes:
 	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "background `LOOKUPS` per second")
 	flags.Var((*config.Duration)(&options.Timeout), "timeout", "count an operation as a miss after this time")
 	flags.IntVar(&options.Farm.ReadPeriod, "read-period", options.Farm.ReadPeriod, "in the farm mix, deliver one of this `NUMBER` of shots")
+	// --read-everywhere times a shot at the slowest site. It is off because the main job reads a shot at one site, and each
+	// further one repeats its bytes. Turn it on to measure a place_on rule. See journal/shot-delivery.md.
 	flags.BoolVar(&options.Farm.ReadsEverywhere, "read-everywhere", false, "in the farm mix, deliver a shot to every other site instead of one")
 	flags.Var((*config.Duration)(&options.Farm.RerenderDelay), "rerender-after", "in the farm mix, re-render every second delivered shot after this time; 0s for never")
+	// --rerender-all makes half of all saves replace a frame. It is off because the main job re-renders only delivered shots.
+	// Turn it on to measure expiry. See journal/background-rates.md.
 	flags.BoolVar(&options.Farm.RerendersAll, "rerender-all", false, "in the farm mix, also re-render the shots that are not delivered")
 	flags.IntVar(&options.Farm.AuditPeriod, "verify-period", options.Farm.AuditPeriod, "in the farm mix, finally verify one of this `NUMBER` of shots")
 	flags.IntVar(&options.PresyncSiteCount, "presync", 0, "saturate the first site's links to its `NUMBER` farthest sites with a pre-sync")

@@ -53,7 +53,11 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 	// --archive checks files that only the bucket holds. It is off because an outage of the bucket then permits errors that a
 	// plain run forbids. Turn it on after a change to placement, deletion or the bucket's client. See journal/archive.md.
 	flags.BoolVar(&options.HasArchive, "archive", false, "declare the bucket multi_site, and leave some frames only there")
+	// --slow-volumes checks the paths around lagging volumes. It is off because a run that is also short of CPU then exceeds the
+	// promised times. Turn it on, on an idle machine, after a change to saves, reads or repair. See journal/bugs/slow_volume_in_fault_runs.md.
 	flags.BoolVar(&options.HasSlowVolumes, "slow-volumes", false, "let one volume of each site run for only a twentieth of the time")
+	// --upgrade-from checks the promises during the migration to placement groups. It is off because it needs a build of the
+	// earlier release. Turn it on before a release, and after a change to that migration. See journal/placement-groups.md.
 	flags.StringVar(&options.OldBinary, "upgrade-from", "", "create the cluster with this earlier release's `FILE`, and begin while the volumes migrate its frames")
 	oldFrameCount := flags.Uint16("old-frames", 100, "with --upgrade-from, the `NUMBER` of frames of 4 MiB that it saves through each mount")
 	runInDirectory := addFaultRunFlags(command, &options, "three sites", 2, 1)

@@ -28,6 +28,8 @@ tables through hard links; a joining replica needs space for one more copy, and 
 	command.Flags().Float64Var(&options.CommitsPerSecond, "commit-rate", 6667, "`COMMITS` per second in the phase commits, half of which replace a loaded file")
 	command.Flags().Var((*config.Duration)(&options.KeepVersions), "keep-versions", "keep_versions of every file; the phase commits then reports how late expiry is")
 	command.Flags().Var(&options.MemoryLimit, "memory-limit", "memory_limit of every meta node")
+	// --evict makes a miss of the block cache read the disk. It is off because the page cache does serve a namespace that fits
+	// in memory. Turn it on, with $TMPDIR on a disk, to model a larger one. See journal/namespace-scale.md.
 	command.Flags().BoolVar(&options.EvictsTables, "evict", false, "keep the loaded tables out of the kernel's page cache")
 	command.Flags().StringSliceVar(&options.Phases, "phases", []string{"steady", "survey", "restart"}, "`LIST` of "+strings.Join(bench.ListNamespacePhases(), ", "))
 	addRoundFlags(command, &options.Load)

@@ -16,7 +16,8 @@ import (
 
 const errorFormatFlag = "json-errors"
 
-// AddErrorFormatFlag adds --json-errors to root and its subcommands.
+// AddErrorFormatFlag adds --json-errors to root and its subcommands. The flag gives a caller the errno of a failure. It is off
+// because people read the text more easily. Turn it on in programs, as the Python package does. See journal/locality.md.
 func AddErrorFormatFlag(root *cobra.Command) {
 	root.PersistentFlags().Bool(errorFormatFlag, false, "print an error as one line of JSON, with its errno")
 }
