@@ -47,6 +47,9 @@ func IsLastingOutage(err error, saveTimeout time.Duration) bool {
 	return GetOutageDuration(err) >= GetOutageWaitLimit(saveTimeout)
 }
 
+// ErrDetectedOutage is wrapped by the errors of an OutageDetector, which fails further calls at once until its outage ends.
+var ErrDetectedOutage = errors.New("a service of the own site is down")
+
 // OutageDetector measures the outages of one service. It is idle until a call suspects the
 // service, and then probes until the service answers. It is safe for concurrent use.
 type OutageDetector struct {
@@ -83,7 +86,8 @@ func (d *OutageDetector) GetDuration() time.Duration {
 // checkOutage fails if the service has been down for getWaitLimit.
 func (d *OutageDetector) checkOutage() error {
 	if duration := d.GetDuration(); duration > 0 && duration >= d.getWaitLimit() {
-		return NewOutageError(duration, "%s for %v", d.Description, duration.Round(time.Second))
+		message := fmt.Sprintf("%s for %v", d.Description, duration.Round(time.Second))
+		return &Error{Kind: KindUnreachable, Message: message, OutageDuration: duration, cause: ErrDetectedOutage}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -27,7 +28,7 @@ type failedReads struct{ byChunkID sync.Map }
 
 // recordOutcome takes the result of a read that has not received missing.
 func (f *failedReads) recordOutcome(missing chunkcache.Range, startTime time.Time, err error) {
-	if core.GetKind(err) != core.KindUnreachable || time.Since(startTime) < minFailedReadWait {
+	if core.GetKind(err) != core.KindUnreachable || errors.Is(err, core.ErrDetectedOutage) || time.Since(startTime) < minFailedReadWait {
 		return
 	}
 	id, failure := string(missing.Chunk.GetId()), &failedRead{missing.Offset, missing.Offset + missing.Length, err}

@@ -22,6 +22,9 @@ func TestOnlyTheImmediateRepetitionOfALongFailedReadIsRefused(t *testing.T) {
 		reads.recordOutcome(second, time.Now(), outage)
 		require.NoError(t, reads.findError(second), "a prompt failure is cheap to repeat")
 
+		reads.recordOutcome(second, time.Now().Add(-core.OutageTimeout), core.Errorf(core.KindUnreachable, "read: %w", core.ErrDetectedOutage))
+		require.NoError(t, reads.findError(second), "the detector refuses a repetition, but only until its outage ends")
+
 		reads.recordOutcome(second, time.Now().Add(-core.OutageTimeout), outage)
 		require.Equal(t, outage, reads.findError(second))
 		require.NoError(t, reads.findError(newRange(0)))
