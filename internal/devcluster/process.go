@@ -38,8 +38,8 @@ func (p Process) readState() (pid int, state State) {
 	}
 	stat, err := readProcessStat(pid)
 	switch {
-	// A zombie's files stay open until its last thread has exited.
-	case err != nil, stat.Starttime != startTime, stat.State == "Z" && stat.NumThreads <= 1:
+	// A zombie's files stay open until its last thread has exited. It has the state X while its parent reaps it.
+	case err != nil, stat.Starttime != startTime, stat.State == "X", stat.State == "Z" && stat.NumThreads <= 1:
 		return 0, StateStopped
 	case stat.State == "T":
 		return pid, StatePaused
