@@ -839,7 +839,7 @@ func (x *StoredDeletion) GetExpired() bool {
 type StoredExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstVersion  uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
-	BirthVersion  uint64                 `protobuf:"varint,2,opt,name=birth_version,json=birthVersion,proto3" json:"birth_version,omitempty"` // The first version that named the chunk, if not first_version.
+	BirthVersion  uint64                 `protobuf:"varint,2,opt,name=birth_version,json=birthVersion,proto3" json:"birth_version,omitempty"` // The first version that named the chunk, if not first_version or if an append has repeated the embedded extent.
 	Chunk         *Chunk                 `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

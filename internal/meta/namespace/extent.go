@@ -121,7 +121,7 @@ func (v *View) findChunk(chunkID []byte) *pb.StoredChunk {
 
 // listChunkExtents returns the extents that name a chunk: none if it was released or belongs to another inode.
 func (v *View) listChunkExtents(node *inode, chunkID []byte) []extent {
-	// A current extent without BirthVersion is its chunk's only one, unless a snapshot has a copy. This spares a random read of the chunk index.
+	// An embedded extent without BirthVersion is its chunk's only one, unless a snapshot has a copy. This spares a random read of the chunk index.
 	if first := node.FirstExtent; first != nil && first.BirthVersion == 0 && node.PreservedStateCount == 0 && bytes.Equal(first.Chunk.GetId(), chunkID) {
 		return []extent{v.loadExtent(node, 0, 0)}
 	}
@@ -207,6 +207,10 @@ func (t *transaction) addExtent(node *inode, chunk *pb.Chunk) {
 			added.BirthVersion = existing.getBirthVersion()
 			added.Chunk.Locations = existing.Chunk.Locations // The record may predate a deferred copy.
 			keys = append(keys, existing.getKey())
+		}
+		// An append can repeat the embedded extent's chunk, which listChunkExtents must then look up. Earlier releases omit this.
+		if first := node.FirstExtent; first != nil && bytes.Equal(first.Chunk.GetId(), chunk.GetId()) && t.record.Format >= core.ClusterVersion5 {
+			first.BirthVersion = added.BirthVersion
 		}
 	}
 	t.writeExtent(node, added)

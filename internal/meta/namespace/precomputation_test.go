@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -64,6 +65,57 @@ func TestStoredBytesDoNotDependOnPrecomputation(t *testing.T) {
 			}
 		}
 	}
+}
+
+// changeRandomRestriction submits a quota, a seal or a residency rule. Any refusal is acceptable.
+func (s *testSite) changeRandomRestriction() {
+	directory := mustGet(s.newView().GetInode(core.InodeID(s.makeLink(s.choosePath()).Parent), false))
+	seal := &pb.ChangeSeal{
+		Directory: directory.Id, State: pb.SealState(s.random.IntN(len(pb.SealState_name))),
+		ExpectedGeneration: directory.Seal.GetGeneration(), CacheTimeoutNanoseconds: int64(time.Minute),
+	}
+	if directory.Id == rootInode { // Its seal would refuse every later save.
+		seal.State = pb.SealState_SEAL_STATE_NONE
+	}
+	_, _ = s.submitMutation(s.newMutation(chooseRandom[proto.Message](s.random, seal, seal,
+		&pb.SetQuota{Directory: directory.Id, FileLimit: new(100 + s.random.Uint64N(100))},
+		&pb.ApplyPolicy{Source: []byte("rules: [{match: /a/**, confine_to: [lon, van]}, {match: /scratch/**, durability: site}]")},
+	)))
+}
+
+// The backlog has records of both formats, and each site counts its totals at another time.
+func TestStoredBytesDoNotDependOnPrecomputationAcrossTheRaise(t *testing.T) {
+	t.Parallel()
+	precomputedCount := 0
+	for seed := range *seedCount / 8 {
+		c := newTestClusterAt(t, core.ClusterVersion4)
+		c.random = rand.New(rand.NewPCG(seed, 3))
+		c.lon.makeDirectories("/scratch")
+		c.replicateAll()
+		for step := range 400 {
+			switch site, choice := chooseRandom(c.random, c.sites...), c.random.IntN(40); {
+			case step == 50:
+				c.lon.requireSuccess(&pb.RaiseClusterVersion{Version: core.ClusterVersion5})
+			case choice == 0:
+				_, _ = site.submitMutation(site.newMutation(&pb.BackfillUsage{})) // A site refuses it before it has the raise.
+			case choice < 5:
+				site.changeRandomRestriction()
+			case choice < 20:
+				site.saveNewFile(nil)
+			default:
+				site.runRandomStep()
+			}
+		}
+		c.requireConvergence()
+		for _, site := range c.sites {
+			for _, share := range []float64{0, 0.8} {
+				replica := (&testCluster{t: t, random: c.random}).openSite(site.id)
+				precomputedCount += replica.applyInBatches(site.appliedCommands, share)
+				require.Equal(t, site.computeStoreChecksum(), replica.computeStoreChecksum(), "seed %d, site %d, share %v", seed, site.id, share)
+			}
+		}
+	}
+	require.Positive(t, precomputedCount)
 }
 
 // A catch-up after a long cut has such records, and would silently lose most of its rate if they needed the state.
