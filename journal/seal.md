@@ -57,6 +57,13 @@ of 0.18 s were for small files that the background fetch had not reached. Meetin
 `TestSealSeeds` models each site's mounts as holding a lease on every active seal, and requires that no site which has reached that state shows another tree. Its 30 seeds activated 447 seals
 under the simulation's faults. In the history checker each client seals, unseals and changes a tree that the others read and try to change: one run of 12 node faults found no violation.
 
+An independent tester, a model, tried the following by hand, once each: outside hard links that are replaced, removed or locked; open writers, readers and a shared mapping; a retry of the failed save
+before and after `unseal`; exchanges of the tree and of its parent, observed through a manifest; ACLs; offline mode; archiving; a seal of the root; `unseal` with a paused and a cut-off mount; subtree mounts and 846fced.
+60 rounds of random overwrites of a 40 MiB file from three sites matched a model, and a 35 MiB SQLite database kept 50 updates from two sites.
+
+It found one bug, under root squash. Root could `stat` a name that another user had cached in a closed directory, and was denied a readable file after another user's lookup of its hard link in
+such a directory. Those entries are no longer cached on such a mount. If a directory above the tree is closed later, root can still `stat` the cached names until they expire, but not open them.
+
 # Scans of live directories
 
 | Work | FUSE requests per entry, before; after | Before, s | After, s | Floor at 120 µs a request, s |

@@ -56,11 +56,22 @@ func (s rootSquasher) getInode(nodeID uint64) (inode *pb.Inode) {
 	return inode
 }
 
-// hasAccess also checks the ancestors, whose entries the kernel may have cached for another user.
 func (s rootSquasher) hasAccess(nodeID uint64, access uint32) bool {
 	n := s.getNode(nodeID)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return n.allowsNobody(access)
+}
+
+// needsSquashedLookupLocked reports whether each walk to child, which is nil for a missing name, must reach rootSquasher.Lookup.
+// Root passes any cached entry, and allowsNobody checks only the name of a file that was looked up last.
+func (fs *fileSystem) needsSquashedLookupLocked(parent, child *node) bool {
+	isHardLinked := child != nil && child.directory == nil && child.attributes.GetLinkCount() > 1
+	return fs.endpoint.Identity().RootSquash && (isHardLinked || !parent.allowsNobody(unix.X_OK))
+}
+
+// allowsNobody also checks the ancestors, whose entries the kernel may have cached for another user.
+func (n *node) allowsNobody(access uint32) bool {
 	for depth := 0; n != nil && depth <= core.MaxDirectoryDepth; n, access, depth = n.parent, unix.X_OK, depth+1 {
 		if !nobody.HasAccess(n.getAttributes(), access) {
 			return false

@@ -122,7 +122,7 @@ func (fs *fileSystem) lookUpSealedEntry(request entryRequest) (status fuse.Statu
 	defer fs.mutex.Unlock()
 	if inode == nil {
 		fs.setChildLocked(request.parent, request.name, nil)
-		if !core.IsSnapshotsName(request.name) {
+		if !core.IsSnapshotsName(request.name) && !fs.needsSquashedLookupLocked(request.parent, nil) {
 			request.out.SetEntryTimeout(tree.StartCaching(request.parent.id, request.name))
 		}
 		return fuse.ENOENT, true
@@ -136,7 +136,7 @@ func (fs *fileSystem) lookUpSealedEntry(request entryRequest) (status fuse.Statu
 	}
 	n.seal.tree = tree
 	fs.fillEntryLocked(request, n)
-	if n.directory == nil || n.directory.getDisplacement() == nil {
+	if (n.directory == nil || n.directory.getDisplacement() == nil) && !fs.needsSquashedLookupLocked(request.parent, n) {
 		request.out.SetEntryTimeout(tree.StartCaching(request.parent.id, request.name))
 		request.parent.directory.childrenCachedUntil = time.Now().Add(request.out.EntryTimeout())
 	}

@@ -142,4 +142,11 @@ func TestRootIsSquashed(t *testing.T) {
 	artist.runScript(t, "echo 1 > setuid; chmod 4777 setuid")
 	root.requireRefusal(t, "ln setuid g")
 	require.Equal(t, "1\n1\n", artist.runScript(t, "cat f shared/f"))
+
+	artist.runScript(t, `mkdir sealed; cd sealed; mkdir -m 700 private; echo 1 | tee public private/secret; ln public private/link; shotfs seal . --cache-timeout 1h`)
+	for range 2 {
+		require.Equal(t, "1\n", root.runScript(t, "cat sealed/public"))
+		artist.runScript(t, "cat sealed/private/*; ! test -e sealed/private/missing")
+		root.requireRefusal(t, "stat sealed/private/secret", "stat sealed/private/missing", "cat sealed/private/link")
+	}
 }
