@@ -2,6 +2,7 @@
 
 import errno
 import os
+import signal
 import tempfile
 import unittest
 from datetime import datetime, timedelta, timezone
@@ -60,6 +61,16 @@ class ClusterTest(unittest.TestCase):
         self.assert_errno(errno.EINVAL, shotfs.watch, self.lon, cursor="not a cursor")
         with mock.patch.dict(os.environ, SHOTFS_COMMAND="/absent"):
             self.assert_errno(errno.ENOENT, shotfs.sync, self.lon)
+
+    def test_errors_are_raised_while_sigchld_is_ignored(self):
+        def commit_after_conflict():
+            with shotfs.stage(self.lon / "tree"):
+                (self.mum / "tree").mkdir()
+
+        self.addCleanup(signal.signal, signal.SIGCHLD, signal.signal(signal.SIGCHLD, signal.SIG_IGN))
+        shotfs.sync(self.lon)
+        self.assert_errno(errno.ENOENT, shotfs.sync, self.lon / "absent")
+        self.assert_errno(errno.EEXIST, commit_after_conflict)
 
     def test_prefetch_completes_a_site(self):
         names = [b"a.1001.exr", b"a.1002.exr", b" line\nbreak \xff"]

@@ -26,15 +26,18 @@ def start_command(arguments: Sequence[StrPath], stdin: _Stream, stdout: _Stream,
     return subprocess.Popen([executable, "--json-errors", *arguments], stdin=stdin, stdout=stdout, stderr=stderr, close_fds=False)
 
 
-def read_error(stderr: IO[bytes], exit_code: int, path: StrPath | None) -> OSError:
-    """Returns the subclass of OSError for the errno that a failed command has printed."""
+def find_error(stderr: IO[bytes], exit_code: int, path: StrPath | None) -> OSError | None:
+    """Returns the subclass of OSError for the errno that a command has printed, or None if it has succeeded.
+
+    exit_code is also 0 after a failure if this process ignores SIGCHLD, or if its handler has reaped the command.
+    """
     stderr.seek(0)
     text = stderr.read().decode(errors="replace").strip()
     try:
         report = json.loads(text.rpartition("\n")[2])
         return OSError(report["errno"], report["message"], path)
     except (ValueError, KeyError, TypeError):
-        return OSError(errno.EIO, text or f"shotfs exited with code {exit_code}", path)
+        return OSError(errno.EIO, text or f"shotfs exited with code {exit_code}", path) if exit_code else None
 
 
 def run_command(arguments: Sequence[StrPath], path: StrPath | None, input_data: bytes = b"") -> Any:
@@ -51,8 +54,9 @@ def run_command(arguments: Sequence[StrPath], path: StrPath | None, input_data: 
             process.wait()
         stdout.seek(0)
         output = stdout.read()
-        if process.returncode != 0 and not (process.returncode == 1 and output):
-            raise read_error(stderr, process.returncode, path)
+        error = find_error(stderr, process.returncode, path)
+        if error and not (process.returncode in (0, 1) and output):
+            raise error
         return json.loads(output) if output else None
 
 

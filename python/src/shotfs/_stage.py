@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from ._command import StrPath, read_error, start_command
+from ._command import StrPath, find_error, start_command
 
 # The staged command reports that the tree exists, and exits with 0 only if it is told to.
 _SCRIPT = 'echo; read outcome && test "$outcome" = commit'
@@ -36,5 +36,5 @@ def stage(directory: StrPath) -> Iterator[Path]:
         finally:
             if os.getpid() == owner:
                 process.communicate(outcome)
-        if os.getpid() == owner and process.returncode != 0:
-            raise read_error(stderr, process.returncode, directory)
+        if os.getpid() == owner and (error := find_error(stderr, process.returncode, directory)):
+            raise error

@@ -15,7 +15,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal
 
-from ._command import StrPath, parse_time, read_error, start_command
+from ._command import StrPath, find_error, parse_time, start_command
 
 _READ_SIZE = 1 << 16
 
@@ -109,7 +109,8 @@ class Watch:
                 return None
             data = os.read(self._descriptor, _READ_SIZE)
             if not data:
-                error = read_error(self._stderr, self._process.wait(), self._path)
+                error = find_error(self._stderr, self._process.wait(), self._path)
+                error = error or OSError(errno.EIO, "shotfs watch has exited", self._path)
                 raise CursorExpiredError(error.errno, error.strerror, self._path) if error.errno == errno.ESTALE else error
             self._buffer += data
         report = json.loads(self._buffer[:end])
