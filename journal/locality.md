@@ -43,6 +43,14 @@ The estimate uses the bytes that the senders' volumes count during the sample. I
 
 A fork in another thread keeps every pipe of that moment open, so a call uses temporary files, and no decision waits for an end of file. The `with` block of `stage` runs a shell as the staged command, which exits with 0 only when it reads the word `commit`.
 
+## Independent test
+
+An independent tester, a model, tried sparse, copied and archived files, a cut from a site and from the bucket, a subtree mount, a user without a key, and 12 variants of a list. It found two wrong answers, both fixed:
+
+- A site whose volumes were all down was complete, because the namespace lists its instances. It is now unknown. With only some volumes down, the instances still count as present.
+- In a process that ignores SIGCHLD, `subprocess` reports exit code 0, so a failed `sync` returned normally, as would a failed commit of `stage`. The package now also reads the command's error report.
+  A command that a signal kills prints none, so that stays undetected in such a process.
+
 ## The cache-only site
 
 It needs a member that emits no stream, whose acknowledgement never counts, and which deletion and trimming stop waiting for after a lease. [Exclusion](deletion-in-a-cut.md) covers only what is written during a cut, so the site would also have to copy

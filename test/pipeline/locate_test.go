@@ -83,6 +83,11 @@ func TestLocateCountsCachedBytesAndNeverAnUnknownSite(t *testing.T) {
 	require.NotEmpty(t, unknown.Problem)
 	require.Equal(t, siteLocality{Name: "mum", Problem: unknown.Problem}, unknown)
 	require.NoError(t, cluster.CheckContents("mum", files))
+
+	for _, volume := range []string{"lon-volume-1", "lon-volume-2", "lon-volume-3"} {
+		require.NoError(t, cluster.Kill(t.Context(), volume))
+	}
+	require.Equal(t, siteLocality{Name: "lon", Problem: "no volume of the site answers"}, artist.locatePaths(t, "shot").getSite("lon"))
 }
 
 func TestListsAreResolvedAsTheKernelWould(t *testing.T) {

@@ -75,7 +75,12 @@ func (r *reconciler) measureLocality(ctx context.Context, getInodes func() ([]co
 	locality := &pb.SiteLocality{Site: uint32(r.site), Total: &pb.FileUsage{}, BytesByHolders: map[uint64]uint64{}, OutboundRates: map[uint32]float64{}}
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
-	sampling.Go(func() { r.sampleLinkRates(ctx, locality) })
+	sampling.Go(func() {
+		// The namespace lists a site's instances while its volumes are down. The second request has the full timeout.
+		if !hasAnsweringVolume(r.sampleLinkRates(ctx, locality)) && !hasAnsweringVolume(r.volumes.GetStatus(ctx)) {
+			locality.Error = "no volume of the site answers"
+		}
+	})
 	ids, err := getInodes()
 	if err != nil {
 		return nil, err
@@ -125,15 +130,20 @@ func (r *reconciler) measureLocality(ctx context.Context, getInodes func() ([]co
 	return locality, err
 }
 
-// sampleLinkRates sets the rates of locality from the counters of the volumes that answer twice.
-func (r *reconciler) sampleLinkRates(ctx context.Context, locality *pb.SiteLocality) {
+func hasAnsweringVolume(statuses []volumeclient.NodeStatus) bool {
+	return slices.ContainsFunc(statuses, func(status volumeclient.NodeStatus) bool { return status.Err == nil })
+}
+
+// sampleLinkRates sets the rates of locality from the counters of the volumes that answer twice, and returns the second answers.
+func (r *reconciler) sampleLinkRates(ctx context.Context, locality *pb.SiteLocality) []volumeclient.NodeStatus {
 	interval, cancelInterval := context.WithTimeout(ctx, loadSampleDuration)
 	defer cancelInterval()
 	before := r.volumes.GetStatus(interval)
 	<-interval.Done()
 	ctx, cancel := context.WithTimeout(ctx, loadSampleDuration)
 	defer cancel()
-	for _, after := range r.volumes.GetStatus(ctx) {
+	statuses := r.volumes.GetStatus(ctx)
+	for _, after := range statuses {
 		index := slices.IndexFunc(before, func(first volumeclient.NodeStatus) bool {
 			return first.Node == after.Node && first.Status.GetIncarnation() == after.Status.GetIncarnation() && len(first.Status.GetLinks()) == len(after.Status.GetLinks())
 		})
@@ -148,6 +158,7 @@ func (r *reconciler) sampleLinkRates(ctx context.Context, locality *pb.SiteLocal
 			}
 		}
 	}
+	return statuses
 }
 
 // estimateFetchSeconds returns the time in which the spare capacity of the links to target carries its missing bytes, or nil if they cannot.
