@@ -35,7 +35,7 @@ Only the bucket tells them apart. While neither site reaches it, a design must e
 
 | Case | Result | At 846fced |
 | --- | --- | --- |
-| All voters of a site crash, and neither site then reaches the bucket | [Its saves fail](../test/cases/scripts/restart_without_bucket_fails_saves.py) until one does | They succeed, and a tail would be lost |
+| All voters of a site crash, and neither site then reaches the bucket | [Its saves fail](../test/cases/scripts/restart_without_bucket_fails_saves.py), as does `sync`, until one does | They succeed, and a tail would be lost |
 | The peer is lost within 1 s and a round trip of the orderly stop of a meta node, or within about 3 s if an election follows | Saves fail until it returns or is retired, or in offline mode | They succeed |
 | The peer runs 846fced | It holds nothing | The same |
 | A retirement without the bucket; [`sync` at a site that reaches no other location](bugs/cut_off_second_site_cannot_sync_own_tree.md) | They fail | The same |
@@ -55,7 +55,7 @@ and with elections and orderly stops. Both check that every acknowledged change 
 - A leader that was elected during the outage could not tell that the peer had the permit, and wrote no tail. A segment in the bucket now shows it.
 - In one seed the check of deletions reported a listed copy. The rollback had erased that copy, and a recovered drop deleted one of an earlier generation. That was [a bug of the product](bugs/rollback_replays_drop_of_listed_copy.md).
 
-An independent tester, a model, ran each of these once on real processes. None lost an acknowledged save.
+An independent tester, a model, found that [`sync` passed during a hold](bugs/sync_misses_tail_of_held_site.md), and ran each of these once on real processes. None lost an acknowledged save.
 
 | Case | Result |
 | --- | --- |

@@ -111,6 +111,42 @@ func TestPeerAcknowledgesNoForkOfAnUnreadTail(t *testing.T) {
 	s.bucket.cutSites = 0
 }
 
+func TestSyncFailsWhileTheOwnersTailIsUnread(t *testing.T) {
+	s := newTwoSiteScenario(t)
+	heal := s.isolateSite(s.lon.site)
+	s.runFor(time.Second)
+	backup := s.lon.createCheckpoint()
+	s.lon.saveFile("frame")
+	s.bucket.cutSites = core.AllLocations
+	s.lon.restoreBackup(backup, false)
+	heal()
+	s.runFor(outageDuration)
+	syncAt := func(caller actor) error {
+		_, err := s.awaitCompletion(func(done completion) { caller.syncDirectory(s.lon.directory, done) })
+		return err
+	}
+	require.Error(t, syncAt(s.van))
+	require.ErrorContains(t, syncAt(s.lon), "the bucket may have saves that it lacks")
+	s.bucket.cutSites = 0
+	s.runFor(2 * outageDuration)
+	for _, caller := range []actor{s.van, s.lon} {
+		require.NoError(t, syncAt(caller))
+		require.NotNil(t, caller.findInode(newLink(s.lon.directory, "frame")))
+	}
+}
+
+func TestSyncWaitsForTheHoldAfterAPowerLoss(t *testing.T) {
+	s := newTwoSiteScenario(t)
+	s.bucket.latency = 500 * time.Millisecond
+	for _, caller := range []actor{s.van, s.lon} {
+		s.lon.losePower()
+		s.lon.electLeader()
+		_, err := s.awaitCompletion(func(done completion) { caller.syncDirectory(s.lon.directory, done) })
+		require.NoError(t, err)
+		s.runFor(outageDuration)
+	}
+}
+
 func TestRestartedSiteSavesIfEitherSiteReachesTheBucket(t *testing.T) {
 	s := newTwoSiteScenario(t)
 	for _, cut := range []actor{s.lon, s.van} {

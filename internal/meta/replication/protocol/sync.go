@@ -20,8 +20,8 @@ func (e *Engine) Sync(timeout time.Duration, done func(unreachable []core.SiteID
 			done(nil, err)
 			return
 		}
-		unanswered, err := t.surveySites(&pb.PositionQuery{})
-		unsynced := unanswered | t.state.members&t.state.fenced
+		unanswered, err := t.surveySitesAfterHolds()
+		unsynced := unanswered | t.getHeldSites() | t.state.members&t.state.fenced
 		done(append(slices.Collect(unsynced.all()), t.syncTails(unsynced)...), cmp.Or(err, t.checkNotRetired(unanswered)))
 	})
 }

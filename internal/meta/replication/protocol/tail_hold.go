@@ -19,6 +19,8 @@ const (
 	tailPermitDelay = time.Second
 	// tailReadInterval separates the attempts to read a tail.
 	tailReadInterval = 500 * time.Millisecond
+	// holdSyncTimeout bounds the wait of a sync for the end of a hold.
+	holdSyncTimeout = 2 * time.Second
 )
 
 // hasUnreadTail reports whether the bucket may have records of this site that it lacks.
@@ -92,6 +94,30 @@ func (e *Engine) isHeldBy(site core.SiteID) bool {
 func (e *Engine) newHoldError(site core.SiteID) error {
 	return core.NewOutageError(e.getWaitedDuration(site), "site %s has restarted after a crash, and the bucket may have saves that it lacks: "+
 		"site %s accepts its changes once either reaches the bucket", e.getSiteName(e.Site), e.getSiteName(site))
+}
+
+// surveySitesAfterHolds is surveySites for a sync. The answer of a held site may omit its tail, so the survey is repeated after the hold.
+// It fails if this site stays held. A peer that does is in getHeldSites.
+func (t *task) surveySitesAfterHolds() (siteSet, error) {
+	unanswered, err := t.surveySites(&pb.PositionQuery{})
+	hasNoHold := func() bool {
+		return t.selectPeers(func(p *peer) bool { return p.isHeld || parseSiteSet(p.heartbeat.GetHeldSites()).contains(t.Site) })&^unanswered == 0
+	}
+	if err != nil || hasNoHold() {
+		return unanswered, err
+	}
+	if err := t.waitAtMost(holdSyncTimeout, hasNoHold); err != nil {
+		return unanswered, err
+	}
+	if hasNoHold() {
+		return t.surveySites(&pb.PositionQuery{})
+	}
+	for site := range (t.getActivePeers() &^ unanswered).all() {
+		if t.isHeldBy(site) {
+			return unanswered, t.newHoldError(site)
+		}
+	}
+	return unanswered, nil
 }
 
 func (t *task) commitTailPermit(isGranted bool) error {
