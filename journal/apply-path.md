@@ -115,6 +115,9 @@ garbage collector's assists, which fall on whatever allocates.
 
 The slots had capped the rate with 3 cores in 10 idle. Batches and syncs at both sites double a commit's latency before anything is saturated, and the limit took that for a queue.
 
+An independent tester, a model, ran 128 writers that append, create exclusively, rename, replace and remove, at two sites of three voters and a read replica. In three runs, 23 faults killed, paused, stopped or erased a meta node.
+One run mixed this build with 846fced, and one had the race detector. None of 74,000 operations failed, ran twice or was lost, and the replicas' state hashes agreed. The clients of a site shared one certificate.
+
 ## What stands in the way
 
 **30,000 commits a second.** Two limits lie below it. The last runs need 38 µs on the apply goroutine and 1,100 µs in all. These details are from the run with 6,000 slots on a busy host, at 17,700 commits a second.

@@ -42,3 +42,8 @@ The mean save spent 3 s in `open` and 0.26 s in `close`. The kernel serializes a
 Half of the writers finished within 72 s, and the last after 202 s. We infer that those were the clients of the read replicas. One of these spent 0.64 cores applying and 0.5 compacting,
 so a barrier there waits for the apply goroutine. The slowest publishes had passed every server stage within a second, and then waited at their reader at `lon`.
 The plan now asks for 8 cores for the read replicas too; that was not run. A create that needs no lookup would remove the limit.
+
+## An independent test
+
+A tester, a model, ran [its fault runs](apply-path.md#multiplexed-mutations) with `keep_versions: 1s`. Two of them had a build whose prefetcher is always on, through four checkpoint installations and several shutdowns.
+No node crashed, and no expiry was overdue at the end. The race detector reported nothing there, or in a catch-up of 9,000 records. No rule placed files, so the feed's parallel readers had no transfers to offer.

@@ -99,6 +99,10 @@ The later backlog was written with four times as many saves in progress. The rat
 A publish from the returning site took 578 ms at the median and 1.2 s at worst in the last run.
 At that rate a day's 60 million records take five minutes (computed), if compaction keeps up for that long, which was not measured.
 
+An independent tester, a model, found no difference from the serial path. It ran the property test with 80 seeds, and with 40 a second one, which adds the raise to version 5, the backfill, quotas, seals and residency.
+On three sites of three voters, one caught up 120,000 records under a quota and a snapshot, lost its leader meanwhile, and then had a voter's disk erased. A chain of 40 dependent pairs of saves appeared in order, and all nine replicas had one state hash.
+It confirmed [an older bug](bugs/append_repeats_first_chunk.md).
+
 ## What a catch-up in one step needs
 
 It was designed, and not built.
