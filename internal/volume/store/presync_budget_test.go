@@ -73,3 +73,32 @@ func TestSaveOvertakesQueuedPresync(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, saved.Extent.Position, "the save is the first record")
 }
+
+func TestGroupTakesOnlyItsBudgetOfPresync(t *testing.T) {
+	const length, queuedCount = 64 << 10, 8
+	s := openStore(t, vfs.NewMem(), memoryDirectory)
+	for _, test := range []struct{ groupLength, saveLength, expectedCount int }{
+		{groupLength: 4 * length, saveLength: length, expectedCount: 3},
+		{groupLength: length, saveLength: 2 * minPresyncShareDivisor * length, expectedCount: 2},
+	} {
+		var presyncs []*request
+		var takenCount int
+		require.NoError(t, s.submitRequest(&request{stage: func(g *group) error {
+			for range queuedCount {
+				content := newTestCopy(length)
+				content.IsPresync = true
+				presyncs = append(presyncs, &request{copies: []Copy{content}, done: make(chan struct{})})
+				s.presyncRequests <- presyncs[len(presyncs)-1]
+			}
+			save := &request{copies: []Copy{newTestCopy(test.saveLength)}, done: make(chan struct{})}
+			err := g.addQueuedRequests(save, &presyncBudget{groupSize: int64(test.groupLength)})
+			takenCount = queuedCount - len(s.presyncRequests)
+			return err
+		}}))
+		require.Equal(t, test.expectedCount, takenCount)
+		for _, r := range presyncs {
+			<-r.done
+			requireContent(t, s, r.copies[0])
+		}
+	}
+}
