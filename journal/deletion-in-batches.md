@@ -48,3 +48,5 @@ Three sites of six volumes and twelve mounts ran the [soak's](soak.md) frames at
 | Each save releases a frame | 432, 441, 443 |
 
 That is 5%, 25% and 4% more. The target of 10% is met by the medians, at a ninth of the peak rate.
+
+A tester, a model, ran `fsck` 47 times while volumes of a site of seven were drained and returned, and it reported no problem. After those moves and other faults, deletions freed all that no version retained.

@@ -102,3 +102,5 @@ All three changes together, on a 32-vCPU VM with three sites of ten volumes. The
 
 **All three targets are still missed.** Held frames were slower with both builds than in the first table, which had another VM and another reader. That reader spent 0.7 CPU s/GB, and so cannot exceed 1.4 GB/s.
 A cold frame took 13.9 ms at the median where the link needs 11.3, which alone is 1.34 x. The volumes' cost was not worked on.
+
+A tester, a model, checked 4.4 GB of random buffered, direct and mapped reads of 640 MiB, which exceeds the block cache, while another mount replaced and truncated a further file. None was wrong.

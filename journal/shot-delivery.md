@@ -132,6 +132,9 @@ One run of each build had closes of 9 s in that case, probably for lack of CPU.
 **Failed rebalancing passes** fell from 7, 12 and 9 in the second case to 1, 1 and 0. Most had only waited for another spare's postponed move, which is no failure. The rest are presumably a race, in which
 that move ends between the refused deletion and the check. The check now comes first.
 
+**Moves stalled on busy cores,** which failed two tests. A tester, a model, found that a volume without CPU sees every peer lag, so it postponed each move for up to six hours. A lag of most volumes no longer counts.
+Beside 2 to 8 spinning goroutines on one core, each run's moves had been stuck for over 15 s, and now 12 of 12 runs pass.
+
 ## The target's load
 
 ### At full size

@@ -105,3 +105,9 @@ The last row is `bench deliver --mix farm --rate 300 --publish-rate 10 --duratio
 | Sockets independent of other sites | Unchanged: see [byte-path.md](byte-path.md#designs) |
 
 Frames of 250 KB cost a mount 20 to 23 s/GB, against 17 to 20 at 846fced. They cost 23 to 25 before these changes, and the cause was not traced.
+
+## An independent test
+
+A tester, a model, compared about 190 files with a byte array, under random calls of a write-only creator and later descriptors: mappings, `sendfile`, locks, appends, holes and truncation.
+It also killed 12 writers, and saved 197 frames while volumes were paused or killed and a link was cut, 51 of them with the race detector. No read was wrong and no save failed.
+It found that [a large write with `RWF_DSYNC` is saved in parts](bugs/large_synchronous_write_is_saved_in_parts.md). With 100 open frames of 16 MiB, a mount that had 1.9 GB from earlier loads reached 2.7 GB.
