@@ -30,8 +30,11 @@ func (c *checker) checkSnapshots(operations []*Operation) {
 				c.report.addViolation(PromiseSnapshot, operation, "did not return one whole version")
 			case operation.isIndeterminate() && !isDisturbed:
 				c.report.addViolation(PromiseSnapshot, operation, "failed, which no fault at that time permits")
-			case operation.Kind == KindSnapshotRead && (operation.isOK() || operation.Outcome == OutcomeAbsent && !isDisturbed):
-				reads = append(reads, operation)
+			case operation.Outcome == OutcomeAbsent && (mayBeDeleted || c.mayHaveLostSnapshot(creations, operation)):
+			case operation.Kind == KindSnapshotRead && (operation.isOK() || operation.Outcome == OutcomeAbsent):
+				reads = append(reads, operation) // With ENOENT it says that the snapshot has no such file, during a fault too.
+			case operation.Outcome == OutcomeAbsent:
+				c.report.addViolation(PromiseSnapshot, operation, "returned ENOENT for a name that exists: %s", operation.Error)
 			}
 		}
 		// A snapshot that was never acknowledged may be lost with a site, with what it showed.
@@ -39,6 +42,14 @@ func (c *checker) checkSnapshots(operations []*Operation) {
 			c.checkSnapshotReads(creations[0], reads, writesByPath)
 		}
 	}
+}
+
+// mayHaveLostSnapshot reports whether a site lost its state before the end of operation, while the snapshot was not yet durable.
+func (c *checker) mayHaveLostSnapshot(creations []*Operation, operation *Operation) bool {
+	return slices.ContainsFunc(c.outages, func(outage outage) bool {
+		isConcurrent := len(creations) == 0 || creations[0].Start <= outage.end && (!creations[0].isOK() || outage.start <= creations[0].End)
+		return outage.LosesState && outage.start <= operation.End && isConcurrent
+	})
 }
 
 func (c *checker) checkSnapshotReads(creation *Operation, reads []*Operation, writesByPath map[string][]*Operation) {
