@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -16,7 +17,12 @@ import (
 // its meta nodes before it serves, because other sites need it while those are down. The bucket is used only once accepted.
 type storeAdmission struct {
 	isDiskForeign, isDiskAccepted, isBucketAccepted atomic.Bool
+
+	bucketRecheckTime atomic.Pointer[time.Time]
 }
+
+// bucketRecheckInterval bounds the reads of the bucket's stamp that the verifications of one volume cause.
+const bucketRecheckInterval = 5 * time.Second
 
 // compareDiskIdentity needs no meta node. Their answer replaces its result, so a new authority loses no volume.
 func (s *server) compareDiskIdentity() {
@@ -69,6 +75,20 @@ func (s *server) admitBucket(ctx context.Context) error {
 		s.admission.isBucketAccepted.Store(true)
 	}
 	return err
+}
+
+// recheckBucket revokes the acceptance of a bucket that another namespace has stamped since, as after a change
+// of the endpoint's address. Without an answer the acceptance stands.
+func (s *server) recheckBucket(ctx context.Context) {
+	if last := s.admission.bucketRecheckTime.Load(); last != nil && time.Since(*last) < bucketRecheckInterval {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
+	defer cancel()
+	if response, err := s.presentStamp(ctx, core.LocationBucket); err == nil && response.GetForeignStore() {
+		s.admission.isBucketAccepted.Store(false)
+	}
+	s.admission.bucketRecheckTime.Store(new(time.Now()))
 }
 
 func (s *server) checkDiskAdmission(method string) error {

@@ -253,6 +253,9 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 	if request.GetVerify() {
 		slots = s.bucketSlots.verifications
 	}
+	if request.GetVerify() && !request.GetChecksumInBucket() {
+		s.recheckBucket(ctx)
+	}
 	for index, chunk := range request.GetChunks() {
 		requests.Go(func() error {
 			if !isForSave && !request.GetChecksumInBucket() {
