@@ -1635,6 +1635,8 @@ type PlacementCheckpoint struct {
 	RecoveryMarker     uint64                    `protobuf:"varint,8,opt,name=recovery_marker,json=recoveryMarker,proto3" json:"recovery_marker,omitempty"`                                                                                        // Likewise. See namespace.View.GetRecoveryMarker.
 	Continuity         *StorageContinuity        `protobuf:"bytes,120,opt,name=continuity,proto3" json:"continuity,omitempty"`
 	MultiSitePeers     uint64                    `protobuf:"varint,9,opt,name=multi_site_peers,json=multiSitePeers,proto3" json:"multi_site_peers,omitempty"` // core.LocationSet of the other sites whose last status had this site's bucket as multi_site_bucket.
+	LossPeers          uint64                    `protobuf:"varint,10,opt,name=loss_peers,json=lossPeers,proto3" json:"loss_peers,omitempty"`                 // Likewise, for has_lost_object.
+	HasLostObject      bool                      `protobuf:"varint,11,opt,name=has_lost_object,json=hasLostObject,proto3" json:"has_lost_object,omitempty"`   // An audit has found an archived chunk lost, and some audit has been pending ever since.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1737,6 +1739,20 @@ func (x *PlacementCheckpoint) GetMultiSitePeers() uint64 {
 		return x.MultiSitePeers
 	}
 	return 0
+}
+
+func (x *PlacementCheckpoint) GetLossPeers() uint64 {
+	if x != nil {
+		return x.LossPeers
+	}
+	return 0
+}
+
+func (x *PlacementCheckpoint) GetHasLostObject() bool {
+	if x != nil {
+		return x.HasLostObject
+	}
+	return false
 }
 
 // PlacementTopology has the core.LocationSet values that desired locations depend on.
@@ -2478,7 +2494,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x0eExpiryPosition\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12%\n" +
-	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\xd6\x05\n" +
+	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\x9d\x06\n" +
 	"\x13PlacementCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vfeed_vector\x18\x02 \x03(\x04R\n" +
@@ -2493,7 +2509,11 @@ const file_placement_proto_rawDesc = "" +
 	"\n" +
 	"continuity\x18x \x01(\v2\x1c.shotfs.v1.StorageContinuityR\n" +
 	"continuity\x12(\n" +
-	"\x10multi_site_peers\x18\t \x01(\x04R\x0emultiSitePeers\x1aX\n" +
+	"\x10multi_site_peers\x18\t \x01(\x04R\x0emultiSitePeers\x12\x1d\n" +
+	"\n" +
+	"loss_peers\x18\n" +
+	" \x01(\x04R\tlossPeers\x12&\n" +
+	"\x0fhas_lost_object\x18\v \x01(\bR\rhasLostObject\x1aX\n" +
 	"\x10ActiveTasksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.PlacementTaskR\x05value:\x028\x01\x1aE\n" +

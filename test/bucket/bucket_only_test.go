@@ -253,6 +253,16 @@ func TestBucketOnlyRuleTrustsOnlyVerifiedObjects(t *testing.T) {
 	c.waitForOutput(t, "the bucket lost an archived file", "wait", c.GetPath("lon", "show/later"), "--timeout", "1s")
 	require.Len(t, c.listInstances(t, "show/later/0.exr"), 2)
 
+	// A new leader that cannot repeat the audit still knows of the loss.
+	faults.setFault(t, failReads(key, slowDown))
+	leader, err := c.FindLeader(t.Context(), "lon")
+	require.NoError(t, err)
+	require.NoError(t, c.Kill(t.Context(), leader))
+	c.waitForOutput(t, "/show/0.exr: the state of the bucket's copy is unknown", "policy", "status")
+	c.waitForOutput(t, "the bucket lost an archived file", "wait", c.GetPath("lon", "show/later"), "--timeout", "1s")
+	require.Len(t, c.listInstances(t, "show/later/0.exr"), 2)
+	faults.clearFault()
+
 	putObject(files["show/0.exr"])
 	c.waitUntilArchived(t, "show")
 	c.Run(t, "fsck")

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/bits"
 	"slices"
 	"sync"
@@ -205,6 +206,9 @@ func replaceCopy(ctx context.Context, volumes volumeClient, lost listedCopies, t
 // recordAuditOutcome is recordOutcome for an audit.
 func (r *reconciler) recordAuditOutcome(task *pb.PlacementTask, f *file, source problemSource, err error) {
 	r.problems.setProblem(f, source, err)
+	if errors.Is(err, errObjectLost) { // The flush of the retry writes it.
+		r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.HasLostObject = true })
+	}
 	if err != nil {
 		r.scheduleAuditRetry(tableAudit, task, f)
 	}

@@ -142,7 +142,11 @@ func (r *reconciler) isAuditPending(ctx context.Context, volumes []volumeclient.
 	if mayNeedAudit || err != nil {
 		return true, err
 	}
-	// A pass misses a task that starts and fails while it reads. The second finds the retry of that task.
+	return r.hasAuditTaskOrRetry(ctx, treePath)
+}
+
+// hasAuditTaskOrRetry is hasAuditTask in two passes. One misses a task that starts and fails while it reads. The second finds the retry of that task.
+func (r *reconciler) hasAuditTaskOrRetry(ctx context.Context, treePath string) (bool, error) {
 	for range 2 {
 		if exists, err := r.hasAuditTask(ctx, treePath); exists || err != nil {
 			return true, err

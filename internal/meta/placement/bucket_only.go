@@ -5,6 +5,7 @@
 package placement
 
 import (
+	"context"
 	"errors"
 	"strings"
 
@@ -34,7 +35,37 @@ func (r *reconciler) updateArchivePeers(statuses []*pb.SitePlacementStatus) {
 	updatePeerSet(&r.multiSitePeers, statuses, func(status *pb.SitePlacementStatus) bool {
 		return bucket != nil && status.GetMultiSiteBucket() == bucket.Name
 	})
-	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.MultiSitePeers = r.multiSitePeers.Load() })
+	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
+		checkpoint.MultiSitePeers, checkpoint.LossPeers = r.multiSitePeers.Load(), r.lossPeers.Load()
+	})
+}
+
+// hasLostObject reports whether a loss that this site has found stops the archive. The problems alone cannot
+// tell: they are a sample, a new leader starts without them, and an outage of the bucket replaces their errors.
+func (r *reconciler) hasLostObject() (hasLoss bool) {
+	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { hasLoss = checkpoint.GetHasLostObject() })
+	return hasLoss
+}
+
+// clearResolvedLoss resets hasLostObject once no audit is pending. That of a lost chunk is retried until it succeeds.
+func (r *reconciler) clearResolvedLoss(ctx context.Context) error {
+	var hadProblem bool
+	for core.SleepUntilTick(ctx, declarationPollInterval) == nil {
+		if !r.hasLostObject() {
+			continue
+		}
+		hasProblem := r.problems.hasLostObject()
+		if hadProblem && !hasProblem { // The files may have been purged.
+			r.isAuditRetryDue.Store(true)
+		}
+		if hadProblem = hasProblem; hasProblem {
+			continue
+		}
+		if isPending, err := r.hasAuditTaskOrRetry(ctx, "/"); !isPending && err == nil {
+			r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.HasLostObject = r.problems.hasLostObject() })
+		}
+	}
+	return ctx.Err()
 }
 
 // listMultiSiteDeclarers returns the sites that declare this site's bucket multi_site, as far as it knows.
@@ -58,7 +89,7 @@ func (r *reconciler) listSitesWithoutDeclaration() core.LocationSet {
 func (r *reconciler) setArchiveState(next *topology, state *siteState) {
 	cluster, declarers, sites := r.options.Endpoint.Config(), r.listMultiSiteDeclarers(), next.existing&^bucketSet
 	losses := core.LocationSet(r.lossPeers.Load()) & sites
-	if r.problems.hasLostObject() {
+	if r.hasLostObject() {
 		losses = losses.With(next.self)
 	}
 	next.isBucketMultiSite = declarers&next.counting != 0 && next.existing.Contains(core.LocationBucket) && state.clusterVersion >= core.ClusterVersion5
@@ -71,7 +102,7 @@ func (r *reconciler) setArchiveState(next *topology, state *siteState) {
 		next.archiveBlocker = core.Errorf(core.KindUnprotected, "a site keeps a copy until the meta leader of each site declares the same bucket `redundancy: multi_site`; %s has not",
 			strings.Join(cluster.ListLocationNames(sites&^declarers), ", "))
 	case losses != 0:
-		next.archiveBlocker = core.Errorf(core.KindUnprotected, "a site keeps a copy because an audit at %s has found that the bucket lost an archived file: restore its object, or remove and purge the file",
+		next.archiveBlocker = core.Errorf(core.KindUnprotected, "a site keeps a copy because an audit at %s has found that the bucket lost an archived file: restore its object, or remove and purge the file; every audit there must then pass",
 			strings.Join(cluster.ListLocationNames(losses), ", "))
 	case state.isOffline:
 		next.archiveBlocker = errOffline

@@ -94,6 +94,7 @@ func loadReconciler(service *Service, volumes volumeClient) (*reconciler, error)
 		return nil, err
 	}
 	r.multiSitePeers.Store(checkpoint.GetMultiSitePeers())
+	r.lossPeers.Store(checkpoint.GetLossPeers())
 	initial := newTopology(r.site.Location(), state.locations, checkpoint.GetTopology())
 	r.setArchiveState(initial, state)
 	r.topology.Store(initial)
@@ -110,7 +111,7 @@ func (r *reconciler) runLoops(ctx context.Context) error {
 	r.executor = startExecutor(ctx, &r.group, r.Service, r.volumes)
 	garbage := collector.New(collector.Options{Endpoint: r.options.Endpoint, View: r.options.View, Submit: r.options.Submit, Volumes: r.volumes})
 	for _, runLoop := range []func(context.Context) error{
-		r.store.runFlushes, r.followChanges, r.watchTopology, r.watchPeers, r.renewPins, r.enforceResidency, r.runSurveys, garbage.Run,
+		r.store.runFlushes, r.followChanges, r.watchTopology, r.watchPeers, r.clearResolvedLoss, r.renewPins, r.enforceResidency, r.runSurveys, garbage.Run,
 	} {
 		r.group.Go(func() { cancel(runLoop(ctx)) })
 	}

@@ -57,7 +57,7 @@ func (r *reconciler) getSiteStatus() (*pb.SitePlacementStatus, error) {
 		Site: uint32(r.site), PolicyRevision: state.document.GetRevision(), ResidencyRevision: r.residencyRevision.Load(),
 		Scanning: r.hasTreeTask(), Full: r.getTopology().full.Contains(r.site.Location()),
 		InSaveReserve: r.getTopology().reserved.Contains(r.site.Location()), SecondsUntilFull: r.secondsUntilFull.Load(),
-		Problems: problems, Pins: r.pins.listPins(), MultiSiteBucket: r.getMultiSiteBucket(), HasLostObject: r.problems.hasLostObject(),
+		Problems: problems, Pins: r.pins.listPins(), MultiSiteBucket: r.getMultiSiteBucket(), HasLostObject: r.hasLostObject(),
 	}
 	if blocker := r.residencyBlocker.Load(); blocker != nil && *blocker != nil {
 		status.ResidencyBlocker = (*blocker).Error()
