@@ -64,4 +64,20 @@ A million files were not run on those cores: at these rates they take 87 and 14 
 | 90, with a destroyed, a restored and an offline site, and a killed and a cut bucket | No lost data or wrong read; 27 files only in the bucket. One `snapshot create` failed while an owner elected a leader |
 
 By reading, that owner can report the timeout of the first, short survey just before the caller reaches it, and only a timeout at the caller started the second.
-Now any reachable site that has not answered does. No test reproduces the failure. The same schedule then ran once without a violation.
+Now any reachable site that has not answered does. The same schedule then ran once without a violation.
+`TestSnapshotSurveyIsRepeatedIfASiteReportsTheTimeoutFirst` shows that order of events in the simulation.
+
+## An independent test
+
+A model that wrote none of this ran each case once, on two or three sites unless it needs one.
+
+| Case | Result |
+| --- | --- |
+| An emptied bucket, then elections | [The archive resumed](bugs/election_resumes_archive_after_loss.md); fixed. After `quota purge` it now resumes in 7 s |
+| Another cluster's stamps appear in the bucket | [Files were archived there](bugs/running_volume_archives_in_foreign_bucket.md); fixed |
+| An emptied bucket that no audit has seen | The next files were uploaded again and archived. Nothing notices the loss before `fsck` or the periodic audit |
+| The key and the rule withdrawn, then the bucket excluded, with room for a third of the files | `wait` named the full volumes. The rest stayed in the bucket and were readable |
+| Descriptors opened before the archival, also of deleted files and in a snapshot; truncation, overwrite, append, links, `cp`, `restore`, a seal, later residency rules | No wrong byte |
+| Three kills of the bucket during the archival with a site cut off; then a restored site, and the owner's retirement | No wrong byte. 12 of 40 inline files were not archived after 25 s of the cut, and `wait` gave no cause |
+| `site rebuild`; a rolling upgrade from 846fced with both keys set before its end, under that release's mounts | No wrong byte |
+| An append just after the bucket was killed | The close failed with EIO after 31.2 and 32.8 s in two runs, which exceeds `save_timeout`. The cause was not traced |

@@ -114,3 +114,6 @@ wait longest at the sender, so they came to hold nearly all of it. The other que
 The show travels in the chunk's ID. A field was the first plan, since an ID is the permission to read its chunk, but it needs a change to every request, both
 stream formats and the stored chunk. The ID keeps 76 random bits: with the 170 chunks that share a time prefix at the peak, a guess succeeds once in 2^68 requests.
 Eight of the 20 bits are a marker. Without it, each chunk of an earlier release would be a show of its own, and a burst of those would take the whole link.
+
+An independent tester, a model, computed the risk of a repeated ID. Among 10 billion chunks, 170 to a time prefix and all of one show, it is 10^-11. Clones that keep one source's group have 60 random bits, which makes it 7 × 10^-7.
+The group and the shard are outside the replaced bits, and only queues read the show.

@@ -111,3 +111,6 @@ The model of a snapshot is a new site that imports exactly the records of the cu
 - `TestSnapshotSeeds` does the same comparison under the simulation's faults, and checks that every site shows one tree and that it has each acknowledged append.
   Seeds 100 to 399 passed with the 7 s wait. With the shorter one, the first 45 seeds created 931 snapshots, 150 of them without an answer from every site.
 - `bench faults --snapshots` with 14 faults, among them a destroyed site, checked 402 lower bounds in 244 reads of snapshots, without a violation.
+
+A second independent tester, a model, read, copied and restored snapshots of archived trees, also after a cut, a restore, a retirement and `site rebuild`, and created them in a sealed tree and during
+four elections. It found no wrong answer. The history checker had excused ENOENT during any fault. Without that excuse, runs of 7 site faults and of 20 killed leaders and mounts had no violation in 1,123 reads of snapshots.
