@@ -94,6 +94,9 @@ func (v *View) isBootstrapped() bool {
 	return v.loadSettings().Format != 0 && !v.isInstalling()
 }
 
+// IsActive reports whether the site has a namespace and is not recovering it. It costs less than GetStatus.
+func (v *View) IsActive() (bool, error) { return finishRead(v, v.checkActive() == nil, nil) }
+
 // checkActive refuses while the state may lack records that this site has applied before.
 func (v *View) checkActive() error {
 	if !v.isBootstrapped() || v.loadLocalState().Recovering {

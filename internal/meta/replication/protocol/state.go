@@ -160,8 +160,8 @@ func (e *Engine) readHash(stream core.SiteID, position uint64) ([]byte, error) {
 
 // CheckServing fails if the site must not answer from view.
 func CheckServing(view *namespace.View) error {
-	status, err := view.GetStatus()
-	if err == nil && newSiteState(status).recovering {
+	isActive, err := view.IsActive()
+	if err == nil && !isActive {
 		return errRecovering
 	}
 	return err
