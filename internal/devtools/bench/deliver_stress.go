@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,7 @@ const (
 
 // ClusterLoad is what a dev cluster did during the load.
 type ClusterLoad struct {
+	// Cores covers DeliverOptions.Duration. The almost idle time until the last delivery would favor a slower build.
 	Cores map[config.Role]float64 `json:"cores,omitempty"`
 	// PresyncLinkShare is the used fraction of the pre-synced links' bandwidth.
 	PresyncLinkShare float64 `json:"presync_link_share,omitempty"`
@@ -114,6 +116,20 @@ func (r *deliverRun) failNode(ctx context.Context) (name string, err error) {
 	return name, cluster.Kill(ctx, name)
 }
 
+// measureCores calls startLoad, and returns each role's mean CPU use until the last operation is due.
+func (r *deliverRun) measureCores(ctx context.Context, startLoad func()) map[config.Role]float64 {
+	startTime := time.Now()
+	usage := r.target.measureUsage(func() {
+		startLoad()
+		_ = core.Sleep(ctx, time.Until(cmp.Or(r.worker.StartTime, startTime).Add(r.options.Duration))) // RunDeliverWorker returns ctx.Err().
+	})
+	elapsedSeconds, cores := time.Since(startTime).Seconds(), map[config.Role]float64{}
+	for role, used := range usage {
+		cores[role] = used.CPUSeconds / elapsedSeconds
+	}
+	return cores
+}
+
 // stressCluster calls generateLoad under the requested pre-sync and fault. It recovers the failed node afterwards.
 func (r *deliverRun) stressCluster(ctx context.Context, generateLoad func()) (load ClusterLoad, err error) {
 	if r.target.DevCluster == nil {
@@ -134,13 +150,11 @@ func (r *deliverRun) stressCluster(ctx context.Context, generateLoad func()) (lo
 		})
 	}
 	startTime := time.Now()
-	usage := r.target.measureUsage(generateLoad)
+	var generator sync.WaitGroup
+	load.Cores = r.measureCores(ctx, func() { generator.Go(generateLoad) })
+	generator.Wait()
 	finalSeconds, finalErr := r.readPresyncLinkSeconds(ctx)
-	elapsedSeconds := time.Since(startTime).Seconds()
-	load.PresyncLinkShare, load.Cores = (finalSeconds-initialSeconds)/elapsedSeconds, map[config.Role]float64{}
-	for role, used := range usage {
-		load.Cores[role] = used.CPUSeconds / elapsedSeconds
-	}
+	load.PresyncLinkShare = (finalSeconds - initialSeconds) / time.Since(startTime).Seconds()
 	err = fault.Wait()
 	if load.FailedNode != "" {
 		load.Cores = nil // The killed process's CPU time is unknown.
