@@ -88,16 +88,50 @@ The buffer pool changed nothing in the volumes and mounts, which alone handle fr
 
 ## Half the cores
 
-The target is half of 7.3, 5.9 and 4.8 cores for meta nodes, mounts and volumes on six sites, and a publish p99 of at most 150 ms over its floor. **Both are missed.**
-These are single runs of `bench deliver --mounts 4 --duration 15s` on tmpfs and 32 virtual cores, with every server profiled for 3 s. 846fced was not run beside them, so they
-do not tell whether the rise is the code's or the machine's.
+The target is half of 846fced's cores on six sites, stated as 7.3, 5.9 and 4.8 for meta nodes, mounts and volumes, and a publish p99 of at most 150 ms over its floor. **Both are missed.**
+These are runs of `bench deliver --mounts 4 --duration 15s` on tmpfs and an idle 32-vCPU AMD EPYC VM, the builds in turn, under one load generator (`--binary`). No read was wrong.
 
-| Commit | Cores: meta, mounts, volumes | Publish p99 over its floor |
+| | 846fced | Now |
 | --- | --- | --- |
-| 12651e00 | 9.1, 8.2, 7.3 | 200 ms |
-| The same with the feed's readers and the limit on a mount's memory | 9.6, 7.9, 6.2 | 186 ms |
+| Frames/min | 38,863; 38,841; 38,852 | 38,882; 38,774; 38,863 |
+| Cores of meta nodes | 9.5; 9.7; 9.5 | 9.6; 9.3; 9.5 |
+| Of mounts | 7.7; 7.8; 7.8 | 8.1; 8.1; 8.0 |
+| Of volumes | 6.2; 6.2; 6.3 | 6.4; 6.4; 6.2 |
+| CPU seconds of the whole run, measured by the host | 586; 591; 578 | 565; 562; 563 |
+| Publish p99 over its floor, ms | 199; 204; 209 | 256; 258; 226 |
+| The same in an earlier series | 219; 148; 141 | 227; 177; 209 |
+| Shot delivery p99, s | 9.4; 9.6; 9.9 | 2.1; 2.1; 1.9 |
 
-The machine was 85 to 87% busy, over a third of the time in the kernel, and made 343,000 to 373,000 context switches a second: over 500 for each frame.
+Publish p99 over its floor was higher in all six pairs, by 8 to 68 ms. The cause was not traced.
+
+### A rise of a third was the benchmark's
+
+In the earlier series 846fced reported 7.2 to 7.5, 5.6 to 6.1 and 4.7 to 5.0 cores, and the new build 9.5 to 9.7, 7.9 to 8.0 and 6.2 to 6.3. But `/proc` showed 9.7 to 9.9 cores of
+meta nodes against 9.7 to 9.8 in the middle of those loads. The benchmark divided by the time until the last delivery, and 846fced's shots arrive about 5 s later, on an almost idle
+cluster. **It now measures during `--duration` only.** The figures of `bench deliver` in the sections above, and the target's, include that tail.
+
+### Each change alone
+
+Four clusters of three sites ran at the same time, each on 8 cores, at 7,000 frames/min, six times with the cores rotated. Cores are means from `/proc`.
+
+| Build | Meta nodes | Mounts | Volumes | Profile of a meta node, millicores: total; reading the state; checking that the site serves |
+| --- | --- | --- | --- | --- |
+| 846fced | 2.49 | 1.49 | 1.34 | 236; 22.0; 6.0 |
+| 1de9d5f5 | 2.59 | 1.53 | 1.31 | 245; 24.5; 5.6 |
+| With the read cache across snapshots | 2.55 | 1.53 | 1.31 | 242; 19.9; 3.3 |
+| Also with the cheaper check | 2.53 | 1.54 | 1.32 | 241; 18.5; under 2 |
+
+So all the features since 846fced, while unused, had added 4% to meta nodes and 3% to mounts there, and 2% in all. The profiles of leaders, followers, mounts and volumes showed no large added item.
+
+- **The read cache** was valid for one snapshot, which is current for a few milliseconds. Each slot now has the index of the last batch that wrote one of its keys, and a value or an
+  absence is valid for every snapshot since. A batch pays one atomic store per write; the effect on the highest commit rate was not measured.
+- **The check** computed the site's whole status for each snapshot, and read the vector, which most batches change. Its gain is within the noise of the total.
+
+A first series, on a host that withheld 160 to 290 CPU seconds per run, reached 23,000 to 33,000 frames/min and could not resolve such differences. Builds that run at the same time share the noise.
+
+### What stands in the way
+
+In two profiled runs before these changes, the machine was 85 to 87% busy, over a third of the time in the kernel, and made 343,000 to 373,000 context switches a second: over 500 for each frame.
 
 | Share of the profile | Meta nodes | Volumes |
 | --- | --- | --- |
@@ -110,5 +144,6 @@ The machine was 85 to 87% busy, over a third of the time in the kernel, and made
 | Placement's feed | 4% | |
 | TLS | 2% | 10% |
 
+In a mount, the FUSE loop outside the handlers takes 24%, and the search of `/proc` at each close about 7%.
 No item is near a half, and [earlier attempts](message-cost.md#failures) on the scheduler gained 5 to 25% at a cost in latency. Halving needs fewer messages per frame. Of the slowest
 publishes' 535 ms, 435 are replication and the WAN, and 68 are the create and the rename at the mount.
