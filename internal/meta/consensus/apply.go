@@ -91,9 +91,8 @@ func (g *Group) deliverResponses(messages []*raftpb.Message) {
 
 // stateUpdate accumulates the effects of consecutive entries.
 type stateUpdate struct {
-	group  *Group
-	store  *stateStore
-	writes *pebbleio.WriteLog
+	group *Group
+	store *stateStore
 	// getBatch sorts the writes at its first call.
 	getBatch   func() (*pebble.Batch, error)
 	position   *pb.RaftPosition
@@ -117,8 +116,8 @@ func (g *Group) applyEntries(entries []*committedEntry) (*stateUpdate, error) {
 	}
 	base := update.store.database.NewIndexedBatch()
 	buffer.StartBatch(base, previous != nil)
-	update.writes = buffer.GetWrites()
-	update.getBatch = sync.OnceValues(func() (*pebble.Batch, error) { return update.writes.BuildBatch(update.store.database) })
+	writes := buffer.GetWrites()
+	update.getBatch = sync.OnceValues(func() (*pebble.Batch, error) { return writes.BuildBatch(update.store.database) })
 	parts := startReadAhead(g.options.StateMachine, update.store.database, entries)
 	err := update.applySlices(buffer, parts)
 	for _, part := range parts {
@@ -184,9 +183,7 @@ func (u *stateUpdate) commitBatch() error {
 		if err := replacement.Apply(u.store.database, g.options.FileSystem, g.joinPath(replacementFileName)); err != nil {
 			return fmt.Errorf("ingest the table of Raft entry %d: %w", u.position.GetIndex(), err)
 		}
-		u.store.readCache.recordReplacement(u.position.GetIndex())
 	}
-	u.store.readCache.recordWrites(u.writes, u.position.GetIndex())
 	batch, err := u.getBatch()
 	if err == nil {
 		err = pebbleio.CommitBatch(batch)

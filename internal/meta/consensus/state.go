@@ -61,7 +61,7 @@ type stateSnapshot struct {
 
 func newStateSnapshot(store *stateStore, position *pb.RaftPosition, membership *pb.RaftMembership) *stateSnapshot {
 	store.snapshots.Add(1)
-	reader := &cachingReader{Snapshot: store.database.NewSnapshot(), appliedIndex: position.GetIndex(), cache: &store.readCache}
+	reader := &cachingReader{Snapshot: store.database.NewSnapshot(), cache: &store.readCache}
 	snapshot := &stateSnapshot{store: store, reader: reader, position: position, membership: membership}
 	snapshot.referenceCount.Store(1)
 	return snapshot

@@ -36,7 +36,7 @@ func TestReadKeysAgreesWithPointReadsInEveryLevel(t *testing.T) {
 		}
 		reads := (*WriteLog)(ReadKeys(database, keys, func(_, _ []byte) []byte { return nil }))
 		for _, key := range keys {
-			read, isFound := reads.findWrite(key, HashKey(key))
+			read, isFound := reads.findWrite(key, hashKey(key))
 			require.True(t, isFound, "key %s", key)
 			require.Equal(t, expected[string(key)], string(reads.getValue(read)), "key %s", key)
 			require.Equal(t, expected[string(key)] == "", read.isDeletion, "key %s", key)

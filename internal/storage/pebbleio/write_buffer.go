@@ -56,7 +56,7 @@ func (noopCloser) Close() error { return nil }
 
 // Get implements Reader.
 func (b *WriteBuffer) Get(key []byte) ([]byte, io.Closer, error) {
-	hash := HashKey(key)
+	hash := hashKey(key)
 	for _, log := range [...]*WriteLog{b.current, b.previous, (*WriteLog)(b.readSet)} {
 		if log == nil {
 			break

@@ -3,7 +3,6 @@ package pebbleio
 import (
 	"bytes"
 	"hash/maphash"
-	"iter"
 	"math/bits"
 	"slices"
 
@@ -15,8 +14,7 @@ const maxRetainedLogSize = 8 << 20
 
 var keySeed = maphash.MakeSeed()
 
-// HashKey returns a hash that is stable within this process.
-func HashKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
 
 // WriteLog is a sequence of writes, of which the last to each key counts. No key may be empty. The zero value is empty.
 // WriteTo, BuildBatch and CommitTo may run concurrently with the lookups of one other goroutine.
@@ -54,7 +52,7 @@ func (l *WriteLog) Delete(key []byte) { l.addWrite(key, nil, true) }
 func (l *WriteLog) addWrite(key, value []byte, isDeletion bool) {
 	keyStart := len(l.data)
 	l.data = append(append(l.data, key...), value...)
-	l.writes = append(l.writes, loggedWrite{keyStart, keyStart + len(key), len(l.data), HashKey(key), key[0], isDeletion})
+	l.writes = append(l.writes, loggedWrite{keyStart, keyStart + len(key), len(l.data), hashKey(key), key[0], isDeletion})
 }
 
 // WriteRange is a run of consecutive writes of a WriteLog.
@@ -68,17 +66,6 @@ func (r WriteRange) GetSize() int { return len(r.data) }
 
 // GetWriteCount returns the index of the next write.
 func (l *WriteLog) GetWriteCount() int { return len(l.writes) }
-
-// ListKeyHashes yields HashKey of the key of each write. It may run concurrently with lookups.
-func (l *WriteLog) ListKeyHashes() iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for _, write := range l.writes {
-			if !yield(write.keyHash) {
-				return
-			}
-		}
-	}
-}
 
 // GetRangeFrom returns the writes from firstIndex on, of which there must be one.
 func (l *WriteLog) GetRangeFrom(firstIndex int) WriteRange {
