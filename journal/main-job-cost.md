@@ -125,6 +125,7 @@ So all the features since 846fced, while unused, had added 4% to meta nodes and 
 
 - **The read cache** was valid for one snapshot, which is current for a few milliseconds. Each slot now has the index of the last batch that wrote one of its keys, and a value or an
   absence is valid for every snapshot since. A batch pays one atomic store per write; the effect on the highest commit rate was not measured.
+  **That change, 6663c6ab, was removed again:** an error in it would be a stale read, no fault run had covered it, and it gains 1.5% of the meta nodes' CPU time.
 - **The check** computed the site's whole status for each snapshot, and read the vector, which most batches change. Its gain is within the noise of the total.
 
 A first series, on a host that withheld 160 to 290 CPU seconds per run, reached 23,000 to 33,000 frames/min and could not resolve such differences. Builds that run at the same time share the noise.

@@ -18,6 +18,15 @@ That run also grew steadily. The cause was the mixed workload's staged trees, wh
 
 With ten volumes per site, 3 minutes and 2,400 frames a minute on four saturated cores, it found no violation and no save failed at a connected site. The sites stayed between 79 and 89% full, and ended at 81 to 82%.
 
+## At the peak's rate
+
+On a machine of 32 cores with 24 GB of disk, the run of 30 minutes at e365b8c5 **failed**. It passed through the volume's loss and the restart of all 39 nodes at 80 to 83% full, with 22 cores busy.
+Four and a half minutes into the cut, the connected sites were 93 and 94% full and their volumes began to refuse saves, both within the same second. The cluster then had 22 GB on the machine's one disk, which
+is the inferred cause. Later the meta nodes refused changes too, so the site could not catch up, and the recorders could not write. The checker counted 133,166 violations of availability and 7,182 of P5's time bound,
+the first five of each from the seconds in which the refusals began. It found no wrong read, and no final audit ran.
+
+The mounts' failed saves took 1.3 GB by then, and the bucket 3.2 GB. The estimate of 25 GB had left too little for those.
+
 ## Power loss
 
 `power-loss-site` serves each data directory through FUSE, logs what each write replaces, and undoes the writes that no fsync followed. Changes to directories count as durable.

@@ -1,6 +1,6 @@
 # `bench faults` does not pass with slow volumes
 
-The long read is [fixed](#the-read-at-a-cut-off-site), and the slow audit is open. No run lost data or read wrongly. Each was `shotfs bench faults --seed 1 --load 0.5` on four cores and links of 10 Gbit/s. "Slow" is `shotfs dev slow` on one volume of each site, repeated every 8 s.
+The long read is [fixed](#the-read-at-a-cut-off-site), and the slow audit and the [slow `fsck`](#fsck-with-slow-volumes) are open. No run lost data or read wrongly. Each was `shotfs bench faults --seed 1 --load 0.5` on four cores and links of 10 Gbit/s. "Slow" is `shotfs dev slow` on one volume of each site, repeated every 8 s.
 K is `kill-site,cut-site,cut-link,kill-volume,pause-volume,cut-volume,full-volume-disk,kill-mount`.
 
 | Volumes per site; round trips | Flags | Slow | Result |
@@ -33,3 +33,15 @@ Each row adds a change, and is one run of `--faults 8 --kinds cut-site --load 0.
 ## The audit after a restore
 
 It did not recur. After each of four `restore-servers` with slow volumes, `fsck` passed within 23 s. [A verification could miss moving copies](verification_misses_moving_copy.md), which may explain the seven, but that is not shown.
+
+## `fsck` with slow volumes
+
+Three runs had a machine of 32 cores, 11 volumes per site, and `--faults 50 --load 0.5 --slow-volumes --upgrade-from BINARY --old-frames 200`. Each stopped at its first `fsck`, after 7 faults of which one had corrupted a volume. None had a violation until then.
+
+| Build | `fsck` of 5 GB |
+| --- | --- |
+| b765b3b7 | Reported intact copies as lost; [fixed](verification_misses_moving_copy.md) |
+| e365b8c5 | Reported the corrupt fragments, and no later call passed within the run's 2 minutes |
+| bb46afc3 | One call did not end within the 2 minutes |
+
+The cause was not traced. By reading, a verification is canceled whenever its volume is silent, and then repeats its whole batch there.
