@@ -27,6 +27,21 @@ the first five of each from the seconds in which the refusals began. It found no
 
 The mounts' failed saves took 1.3 GB by then, and the bucket 3.2 GB. The estimate of 25 GB had left too little for those.
 
+A run of 18 minutes at bb46afc3, with a cut of 6 minutes and a retention of 2, fitted that disk. **It lost nothing and read nothing wrongly, but it failed too.** Its audits made 69,918 reads at the three sites.
+
+| Interval | Frames/min, of 40,000 | Failed saves outside the cut-off site's outage | Save p50; p99, ms | Sites, % full |
+| --- | --- | --- | --- | --- |
+| First third: a volume's loss, and the restart of all nodes | 39,986 | 0 | 247; 917 | 80 to 92 |
+| The cut; a third of the mounts cannot save | 26,664 | 0 | 471; 1,290 | The connected ones rose to 98 and 96 |
+| Last third | 35,315 | 79 | 283; 12,300 | 72 to 87 |
+
+The largest process stayed under 1.1 GiB. None of these was traced:
+
+- 1,413 calls exceeded P5's bounds; the first five were saves at the cut-off site that waited 10.5 s, against 10.
+- Two retries of failed saves failed after the cut, when no fault allowed it.
+- The last third was slower than the first, and one save took 38 s. The returning site's mounts had 70,000 failed saves then, which still took 1.6 GiB at the end.
+- The connected sites' growth slowed to about 1% a minute by the end of the cut, but did not stop.
+
 ## Power loss
 
 `power-loss-site` serves each data directory through FUSE, logs what each write replaces, and undoes the writes that no fsync followed. Changes to directories count as durable.
