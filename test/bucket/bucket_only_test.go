@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
+	"github.com/tallowmere/shotfs/internal/tools/monitor"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
@@ -64,6 +65,24 @@ func (c cluster) waitUntilVolumesAreEmpty(t *testing.T, sites ...string) {
 				if count, err := process.ReadMetric(t.Context(), "shotfs_volume_chunks"); err != nil || count > 0 {
 					return errors.Join(err, fmt.Errorf("%s stores %v copies", process.Name, count))
 				}
+			}
+		}
+		return nil
+	})
+}
+
+func (c cluster) waitUntilBucketIsReachable(t *testing.T, siteName string) {
+	t.Helper()
+	site, err := c.Config().FindSite(siteName)
+	require.NoError(t, err)
+	endpoint, err := c.OpenAdminEndpoint()
+	require.NoError(t, err)
+	defer endpoint.Close()
+	harness.WaitUntil(t, func() error {
+		for _, node := range c.Config().ListNodes(site.ID, config.RoleVolume) {
+			status := monitor.ProbeNode(t.Context(), endpoint, node).Volume
+			if !core.LocationSet(status.GetReachableLocations()).Contains(core.LocationBucket) || status.GetBucketError() != "" {
+				return fmt.Errorf("%s does not reach the bucket", node.Name)
 			}
 		}
 		return nil
@@ -117,6 +136,7 @@ func TestBucketOnlyRuleEmptiesTheSitesAndKeepsEveryVersion(t *testing.T) {
 	delete(files, "show/3.exr")
 	require.NoError(t, c.Start(t.Context(), config.BucketName))
 	harness.WaitUntil(t, func() error { return c.CheckContents("mum", files) })
+	c.waitUntilBucketIsReachable(t, "lon") // Until then, an edit may upload the chunks that it keeps again.
 
 	require.NoError(t, c.Kill(t.Context(), "van"))
 	c.Run(t, "site", "retire", "van", "--heir", "lon", "--force")

@@ -273,11 +273,11 @@ func testStageAsSquashedRoot(t *testing.T, w workspace) {
 	require.Equal(t, "65534\n65534\n", w.b.runScript(t, "stat -c %u tree tree/f"))
 }
 
-// waitForCopies returns once the volumes of van have, or no longer have, the bytes of files.
+// waitForCopies returns once the off-site locations have, or no longer have, the bytes of files. A busy link sends a copy to the bucket.
 func waitForCopies(t *testing.T, w workspace, files harness.Contents, isExpected bool) {
 	harness.WaitUntil(t, func() error {
-		if found := w.cluster.SearchDisks(t, files, "van-volume-1", "van-volume-2", "van-volume-3"); (len(found) > 0) != isExpected {
-			return fmt.Errorf("the disks of van have %v", found)
+		if found := w.cluster.SearchDisks(t, files, "van-volume-1", "van-volume-2", "van-volume-3", config.BucketName); (len(found) > 0) != isExpected {
+			return fmt.Errorf("van and the bucket have %v", found)
 		}
 		return nil
 	})
