@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -127,25 +128,40 @@ func TestSitePassesAPushedChunkOn(t *testing.T) {
 }
 
 // offerToSubstitute pushes a saved chunk to the second volume of its order at van, as for a lagging primary.
+// The offers use a directory that sends no probes, so no heartbeat replaces its lag report and no volume looks silent.
 func (c *testCluster) offerToSubstitute(chunk testChunk) (primary, substitute *server) {
 	distributor, names := c.getPrimary(mtl, chunk), c.rankVolumes(van, chunk)
+	primary, substitute = c.servers[names[0]], c.servers[names[1]]
 	content, err := newChunkCopy(chunk.Chunk, store.Stamp{}, chunk.data)
 	require.NoError(c.t, err)
 	distributor.pushes.outbox.AddChunk(content.ID, content.Blocks)
-	distributor.network.AdoptLagReport(core.SiteID(van), names[:1])
-	distributor.offerChunk(&pb.OfferChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(testLease), Order: newPushOrder(van), SourceSite: uint32(mtl)}, van)
-	return c.servers[names[0]], c.servers[names[1]]
+
+	directory := peers.NewDirectory(distributor.endpoint, distributor.node.Site)
+	defer directory.Close()
+	directory.SetClusterVersion(core.ClusterVersion5)
+	for _, peer := range directory.List(core.SiteID(van)) {
+		peer.Monitor = peers.NewMonitor(peer.Node.Name, 0, nil)
+	}
+	directory.AdoptLagReport(core.SiteID(van), names[:1])
+	sender := &server{network: &network{Directory: directory}, fetcher: distributor.fetcher}
+	sender.offerChunk(&pb.OfferChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(testLease), Order: newPushOrder(van), SourceSite: uint32(mtl)}, van)
+
+	c.waitUntil("the notice to the primary", func() bool { return primary.pushes.substituteByID.Contains(content.ID) })
+	recorded, _ := primary.pushes.substituteByID.Peek(content.ID)
+	require.Equal(c.t, substitute.node.Name, recorded.Node.Name)
+	return primary, substitute
 }
 
-// pushToSubstitute repeats offerToSubstitute with new chunks until it succeeds, since any heartbeat replaces the lag report.
+// pushToSubstitute repeats offerToSubstitute with a new chunk if the substitute has found the distributor silent, and so has ended its fetch.
 func (c *testCluster) pushToSubstitute() (chunk testChunk, primary, substitute *server) {
 	for deadline := time.Now().Add(time.Minute); ; {
 		require.True(c.t, time.Now().Before(deadline), "no push has reached a substitute")
-		c.waitForHeartbeats()
 		chunk = c.saveChunk(codedSize)
 		primary, substitute = c.offerToSubstitute(chunk)
 		source := newChunkRange(chunk.Chunk, core.AllLocations, classPush)
-		if substitute.disk.cache.GetBlocks(chunk.Chunk) == source.getBlocks() && primary.findSubstitute(source) != nil && !source.getLocations().Contains(van) {
+		require.False(c.t, source.getLocations().Contains(van))
+		if substitute.disk.cache.GetBlocks(chunk.Chunk) == source.getBlocks() {
+			c.waitUntil("a responsive substitute", func() bool { return primary.findSubstitute(source) != nil })
 			return chunk, primary, substitute
 		}
 	}
