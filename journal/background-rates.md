@@ -41,7 +41,25 @@ The mean save spent 3 s in `open` and 0.26 s in `close`. The kernel serializes a
 
 Half of the writers finished within 72 s, and the last after 202 s. We infer that those were the clients of the read replicas. One of these spent 0.64 cores applying and 0.5 compacting,
 so a barrier there waits for the apply goroutine. The slowest publishes had passed every server stage within a second, and then waited at their reader at `lon`.
-The plan now asks for 8 cores for the read replicas too; that was not run. A create that needs no lookup would remove the limit.
+
+### With eight cores for the read replicas
+
+One run of f99868f2, on the same plan. No read was wrong.
+
+| Offered, files/min | Saves that missed 20 s | Half of the writers; 90%; the last had finished at | Publish p50, p99 | Latest expiry |
+| --- | --- | --- | --- | --- |
+| 200,000, for 30 s | None | 30.4; 30.4; 30.5 s | 457, 880 ms | 0.5 s |
+| 400,000, for 60 s | 3.6% | 69; 76; 185 s | 1.1, 3.2 s | 3.4 s |
+| The same with a third location, beside the previous load's last two writers | 4.7% | 76; 79; 81 s | 2.1, 8.4 s | 9.1 s |
+
+The inference was right: a replica's mean read fell to 14 to 25 ms, and the misses to a seventh. **The target is still missed, now at `lon`'s leader.** Nine in ten writers had finished after 76 s, which is about 315,000 files a minute.
+The leader used 5.0 of its 8 cores, beside the tunnel, and its Raft commits took 154 ms on average. Its profile has 1.1 cores in its callers' requests, 0.6 applying, 0.6 compacting and 0.3 in the replication engine,
+so no one goroutine was saturated by CPU time alone. Larger machines were not available. With a third location, `mtl`'s placement queue stayed at its limit of 16,384 files, and emptied 35 s after the load.
+
+Two finds were not followed up:
+
+- Two of 22 machines finished after 171 and 185 s, while they and the servers were about half idle or more, and the next after 77 s. Their saves waited to start and in `open`, so a mount with a backlog of creates can become slower still.
+- The inline budget was spent, and 290,000 of 309,000 commits at `lon` were first refused inline, at 0.3 ms each.
 
 ## An independent test
 

@@ -199,4 +199,12 @@ At 12651e00, in which a write-only open of a new file uses direct I/O. The plan 
 
 There is no tail: the last writers waited in `close`, like the others, and the one whose host withheld 52% of its CPU time was not among the last five. The busiest volumes received as much as with plain TCP, so closes now wait for the network.
 
-The publish target is missed. The 12 slowest of 1,200 publishes all started at `sel`, that starved machine's site. The trace does not name the machine. Of their mean 2.3 s, the publisher's `create` and `rename` took 1.85 s, and replication, the WAN and the reader 0.46 s.
+The publish target is missed. The 15 slowest of 1,200 publishes all started on that starved machine, which made 37 of them. Without those, p99 is 1.12 s.
+Of the slowest 1%'s mean 2.3 s, the publisher's `create` and `rename` took 1.85 s, and replication, the WAN and the reader 0.46 s. A publish passes [four barriers](path-walks.md#paths), three of them between its two commits,
+and a lookup, which passes one, was slow on machines that also send frames:
+
+| Machines | Lookup p50; p90; p99, ms |
+| --- | --- |
+| `sof`'s writers | 11; 46; 113 |
+| `lon`'s | 21; 52; 254 |
+| The starved one | 154; 498; 1,070 |

@@ -9,5 +9,5 @@ Each question was written before its run. [real-peak.md](real-peak.md#questions-
 | Does pre-sync keep up at full size, and how long does a ruled shot take? | It needs 1.5 GB/s at each of six sites | `ruled-shots.yaml` | It keeps up. [Readers are the limit](shot-delivery.md) |
 | Does a cheaper `write` remove the tail of the 60 s peak? | The tail comes from unequal hosts | `real-peak.yaml` | [There was no tail](real-peak.md#the-minute-with-cheaper-writes), on better hosts |
 | Do publishes, placement and expiry keep up with 400,000 files a minute? | Six sites at that rate need more than 32 cores | `small-files.yaml` | [Placement and expiry do; creates do not](background-rates.md#on-separate-machines) |
-| Were the read replicas of four cores what limited that run? | The same | `small-files.yaml`, with 8 cores for them | |
+| Were the read replicas of four cores what limited that run? | The same | `small-files.yaml`, with 8 cores for them | [Yes, and the leader is next](background-rates.md#with-eight-cores-for-the-read-replicas) |
 | Does the final code carry the peak for 60 s, healthy and with faults? How much of a publish's tail is the network's queue? | The peak is 8.7 GB/s | `real-peak.yaml` | |
