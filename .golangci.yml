@@ -160,6 +160,16 @@ linters:
           files: [$all, "!$test", *top, *tools, *mount, "!${base-path}/internal/fsclient/**"]
           deny:
             - {pkg: github.com/tallowmere/shotfs/internal/fsclient, desc: only clients use it}
+        # The jobs of a client reach it only through their own interfaces, and each other not at all.
+        fsclient-jobs:
+          list-mode: lax
+          files: ["${base-path}/internal/fsclient/readahead/*.go", "!$test"]
+          deny: [{pkg: github.com/tallowmere/shotfs/internal/fsclient, desc: only package fsclient connects the jobs of a client}]
+          allow:
+            - github.com/tallowmere/shotfs/internal/fsclient/chunkcache
+            - github.com/tallowmere/shotfs/internal/fsclient/pattern
+            - github.com/tallowmere/shotfs/internal/fsclient/prefetch
+            - github.com/tallowmere/shotfs/internal/fsclient/sequence
         fuse:
           list-mode: lax
           files: ["$all", "!**/internal/mount/**", "!**/faultydisk/**", "!$test"]

@@ -18,6 +18,9 @@ func NewChunk(offset uint64, data []byte) *pb.Chunk {
 // GetLocations returns the locations that chunk lists.
 func GetLocations(chunk *pb.Chunk) LocationSet { return LocationSet(chunk.GetLocations()) }
 
+// IsInline reports whether chunk carries its own bytes.
+func IsInline(chunk *pb.Chunk) bool { return len(chunk.GetInlineData()) == int(chunk.GetLength()) }
+
 // GetInstances returns the locations that hold every chunk of version. A version
 // without chunks is wholly inside its record, and therefore inline.
 func GetInstances(version *pb.Version) LocationSet {

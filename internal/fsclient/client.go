@@ -26,7 +26,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/fsclient/fanout"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
-	"github.com/tallowmere/shotfs/internal/fsclient/prefetch"
+	"github.com/tallowmere/shotfs/internal/fsclient/readahead"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
@@ -94,9 +94,7 @@ type Client struct {
 	reservations reservationTable
 	headrooms    headroomTable
 	locks        lockTable
-	sequences    sequenceTable
-	upcoming     upcomingTable
-	prefetches   *prefetch.Queue
+	readAhead    *readahead.Fetcher
 	clones       *cloneState
 	policy       atomic.Pointer[activePolicy]
 
@@ -143,7 +141,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 	if options.WriteBufferSize == 0 {
 		c.buffers.AllowBursts(min(machine.ReadMemorySize()/burstMemoryDivisor, maxBurstMemorySize))
 	}
-	c.prefetches, c.verifications = prefetch.NewQueue(options.Endpoint.Config(), options.Site), newVerificationCache()
+	c.verifications = newVerificationCache()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.meta = metaclient.New(metaEndpoint, options.Site, metaclient.Options{
 		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,
@@ -193,6 +191,7 @@ func (c *Client) openCache(options chunkcache.Options) (err error) {
 	if err != nil {
 		return err
 	}
+	c.readAhead = c.newReadAheadFetcher()
 	c.buffers.RunDiskWrite = c.cache.RetryWithEviction
 	if c.fanoutServer != nil {
 		c.fanoutServer.Start(c.cache)

@@ -51,7 +51,7 @@ func newCloneState() *cloneState {
 // rememberChunks is also called at an open, because reads from the kernel's page cache do not reach the client.
 func (s *chunkStore) rememberChunks(chunks ...*pb.Chunk) {
 	for _, chunk := range chunks[:min(len(chunks), maxOpenedChunkCount)] {
-		if !isInline(chunk) {
+		if !core.IsInline(chunk) {
 			s.client.clones.recentByChecksum.Add(chunk.GetChecksum(), recentChunk{chunk, s.getAllowed(), s.openPolicy})
 		}
 	}
@@ -91,7 +91,7 @@ func (c *Client) hasContent(ctx context.Context, recent recentChunk, data []byte
 // canClone reports whether source lists the locations that a clone for target needs.
 func (c *Client) canClone(target content.Target, source *pb.Chunk) bool {
 	locations := core.GetLocations(source) & target.Allowed
-	if !c.volumes.SupportsClones() || isInline(source) {
+	if !c.volumes.SupportsClones() || core.IsInline(source) {
 		return false
 	}
 	if target.SiteOnly {

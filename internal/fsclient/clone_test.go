@@ -26,8 +26,8 @@ func TestEqualChecksumAloneClonesNothing(t *testing.T) {
 func TestBorrowedChunksAreUploadedIfVolumesCannotClone(t *testing.T) {
 	client, data := newFixture(t).writer, coretest.GenerateData(core.MaxChunkSize+100_000)
 	client.writeFile("source", data)
-	source, destination := client.openFile("source", OpenOptions{}), client.startOverwrite("copy", nil)
 	fetchedBytes := client.countFetchedBytes()
+	source, destination := client.openFile("source", OpenOptions{}), client.startOverwrite("copy", nil)
 	count, err := destination.CopyRange(t.Context(), source, 0, 0, core.MaxFileSize)
 	require.NoError(t, err)
 	require.EqualValues(t, len(data), count)

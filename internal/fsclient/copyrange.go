@@ -64,7 +64,7 @@ func (f *File) pinExtent(offset int64) (extent content.Extent, pin metaclient.Pi
 	if offset < f.content.Size() {
 		extent = f.content.GetExtent(offset)
 	}
-	if extent.Chunk != nil && !isInline(extent.Chunk) && f.pin.Inode != 0 {
+	if extent.Chunk != nil && !core.IsInline(extent.Chunk) && f.pin.Inode != 0 {
 		pin = f.pin
 		f.client.pins.Add(pin)
 	}

@@ -148,7 +148,7 @@ func (c *EntryCache) preloadEntries(ctx context.Context, entries []*Entry) {
 		pending[position], queries[position] = c.acquireGrants(entry.Link, entry), abridgeChunks(entry.Link.newLookupQuery())
 	}
 	answers, index, err := c.client.meta.Query(ctx, queries...)
-	logFetchError(err)
+	logPreloadError(err)
 	for position, answer := range answers {
 		entry, err := decodeEntry(entries[position].Link, answer, index)
 		c.storeAnswer(entries[position].Link, pending[position], entry, err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/readahead"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -25,7 +26,7 @@ type File struct {
 	draftID   uint64 // Zero for a read-only file.
 	store     *chunkStore
 	state     atomic.Pointer[draftState]
-	readAhead readAhead
+	readAhead readahead.Reader
 	ranges    lockedRanges
 
 	openedInode   uint64
@@ -95,6 +96,7 @@ type File struct {
 
 func (c *Client) newFile(link Link, options OpenOptions) *File {
 	file := &File{client: c, options: options, link: link, openTime: time.Now(), operations: semaphore.NewWeighted(1)}
+	file.readAhead = c.readAhead.NewReader()
 	file.store = newChunkStore(c, file.readTarget)
 	file.store.isUncached, file.store.loadSource = options.Uncached, newLoadSource(link, options)
 	if options.Write {
@@ -220,7 +222,7 @@ func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, er
 	total := 0
 	for piece := range slices.Chunk(buffer, core.MaxChunkSize) { // Read-ahead overlaps the pieces of a large read.
 		if f.base != nil && !f.options.Uncached && !f.content.IsRewritten() && offset >= 0 {
-			f.readAhead.recordRead(f.client, f.base, offset+int64(total), int64(len(piece)))
+			f.readAhead.RecordRead(f.base.toReadAheadFile(), offset+int64(total), int64(len(piece)))
 		}
 		count, err := f.content.ReadAt(ctx, piece, offset+int64(total))
 		if err != nil {
@@ -381,7 +383,7 @@ func (f *File) FinishWriting(ctx context.Context) {
 
 func (f *File) releaseResources() {
 	f.isClosed = true
-	f.readAhead.stop()
+	f.readAhead.Stop()
 	f.dropStaleContent()
 	f.content.Close()
 	f.setPin(metaclient.Pin{})

@@ -30,7 +30,7 @@ func (s *chunkStore) recordUpload(locations core.LocationSet, byteCount int) {
 
 func (s *chunkStore) recordRead(chunk *pb.Chunk, byteCount int) {
 	amount := load.Amount{ReadBytes: float64(byteCount)}
-	if !isInline(chunk) && !core.GetLocations(chunk).Contains(s.client.options.Site.Location()) {
+	if !core.IsInline(chunk) && !core.GetLocations(chunk).Contains(s.client.options.Site.Location()) {
 		amount.RemoteReadBytes = amount.ReadBytes
 	}
 	s.client.meta.RecordLoad(s.loadSource, amount)

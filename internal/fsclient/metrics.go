@@ -21,7 +21,4 @@ var (
 	failedSaveCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_client_failed_saves_total", Help: "Commits that failed.",
 	})
-	prefetchedFileCount = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "shotfs_client_prefetched_files_total", Help: "Files fetched ahead of a reader that follows a sequence.",
-	})
 )

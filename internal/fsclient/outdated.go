@@ -110,7 +110,7 @@ func (f *File) retainPin() {
 		f.pinLaterVersions()
 		return
 	}
-	pin, chunks := new(f.pin), slices.DeleteFunc(f.content.ListCommittedChunks(), isInline)
+	pin, chunks := new(f.pin), slices.DeleteFunc(f.content.ListCommittedChunks(), core.IsInline)
 	if pin.Inode == 0 || len(chunks) == 0 {
 		return
 	}

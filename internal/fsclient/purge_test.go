@@ -41,7 +41,8 @@ func TestReadAheadThatWasQueuedBeforeAPurgeObeysTheNewRule(t *testing.T) {
 	f.applyPolicy(t, "rules: [{match: /heron/**, exclude_from: lon}]")
 	require.True(t, client.purgeCaches(t.Context()))
 	prefetchFrame := func(entry *Entry) error {
-		return client.prefetchRange(t.Context(), listChunkRanges(entry, pattern.Range{End: size})[0], entry)
+		file := entry.toReadAheadFile()
+		return client.readAhead.PrefetchRange(t.Context(), file.ListChunkRanges(pattern.Range{End: size})[0], &file)
 	}
 	coretest.RequireKind(t, core.KindPermission, prefetchFrame(entryByDirectory["heron"]))
 	require.NoError(t, prefetchFrame(entryByDirectory["kestrel"]))

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
+	"github.com/tallowmere/shotfs/internal/fsclient/readahead"
 	"github.com/tallowmere/shotfs/test/harness"
 	"github.com/tallowmere/shotfs/test/inprocess"
 )
@@ -27,11 +28,13 @@ func (s *countingSource) ReadRange(ctx context.Context, byteRange chunkcache.Ran
 }
 
 // countFetchedBytes gives the client an empty cache and returns the count of the bytes that it fetches.
+// Only files that are opened later read ahead into that cache.
 func (c *testClient) countFetchedBytes() *atomic.Int64 {
 	source := &countingSource{Source: c.reader}
 	cache, err := chunkcache.Open(source, chunkcache.Options{MemorySize: DefaultMemoryCacheSize})
 	require.NoError(c.t, err)
 	c.cache = cache
+	c.readAhead = c.newReadAheadFetcher()
 	return &source.readBytes
 }
 
@@ -118,7 +121,7 @@ func TestTwoExtentsOfASparseFileFetchTheOthers(t *testing.T) {
 func TestOnlyAnIsolatedRemoteReadAroundOfAPageFaultIsDeclined(t *testing.T) {
 	const length, offset = 1 << 20, 20<<20 + core.BlockSize
 	f := newFixture(t)
-	f.writer.writeFile("volume", coretest.GenerateData(minReadAroundFileSize))
+	f.writer.writeFile("volume", coretest.GenerateData(readahead.MinReadAroundFileSize))
 	isPageFault := func() bool { return true }
 	require.False(t, f.neighbor.openFile("volume", OpenOptions{}).DeclineReadAround(offset, length, isPageFault), "the site holds the file")
 

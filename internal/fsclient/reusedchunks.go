@@ -86,7 +86,7 @@ func (s *save) findUnusableChunks(ctx context.Context, chunks []*pb.Chunk) (map[
 // addCorruptChunks adds to unprotected the IDs of those of chunks that have too few intact copies.
 func (s *save) addCorruptChunks(ctx context.Context, chunks []*pb.Chunk, unprotected map[string]bool) error {
 	chunks = slices.DeleteFunc(slices.Clone(chunks), func(chunk *pb.Chunk) bool {
-		return isInline(chunk) || unprotected[string(chunk.GetId())] || s.store.isKnownIntact(chunk)
+		return core.IsInline(chunk) || unprotected[string(chunk.GetId())] || s.store.isKnownIntact(chunk)
 	})
 	intact := make([]core.LocationSet, len(chunks))
 	if err := s.verifyAllChunks(ctx, chunks, intact); err != nil {

@@ -49,7 +49,7 @@ func (s *save) buildVersion(ctx context.Context, lease core.LeaseID) (*pb.Versio
 		return nil, err
 	}
 	s.content.UpdateLocations(s.store.observed.getVersion())
-	stored := slices.DeleteFunc(s.content.ListStoredChunks(), isInline)
+	stored := slices.DeleteFunc(s.content.ListStoredChunks(), core.IsInline)
 	if len(stored) == 0 {
 		return s.uploadContent(ctx, lease)
 	}
@@ -143,7 +143,7 @@ func (s *save) recoverFromRefusal(ctx context.Context, refusal error) error {
 			s.isInlineRefused = true
 			return nil
 		}
-		return s.replaceChunks(ctx, refusal, isInline)
+		return s.replaceChunks(ctx, refusal, core.IsInline)
 	case core.KindChunkReleased:
 		isCurrent := map[string]bool{}
 		for _, chunk := range s.store.observed.getVersion().GetChunks() {

@@ -69,7 +69,7 @@ func (c *EntryCache) requestSubdirectoryGrants(directory core.InodeID, listed []
 		}
 	}
 	if requestedCount >= scanMissCount { // Fewer do not justify a renewal of their own.
-		go func() { logFetchError(c.holder.WaitForGrants(c.client.lifetime)) }()
+		go func() { logPreloadError(c.holder.WaitForGrants(c.client.lifetime)) }()
 	}
 }
 
@@ -129,7 +129,7 @@ func (s *directoryScan) countMiss(name string) (afterName string, isDue bool) {
 func (c *EntryCache) preloadBatch(ctx context.Context, scan *directoryScan, afterName string, link Link) {
 	scan.missCount, scan.frontier = 0, nil
 	listed, _, err := c.client.List(ctx, link.Parent, afterName, scan.batchSize, true)
-	logFetchError(err)
+	logPreloadError(err)
 	if len(listed) == 0 || string(listed[min(len(listed), maxScanSpan)-1].GetName()) < link.Name {
 		return
 	}
@@ -164,7 +164,7 @@ func (c *EntryCache) preloadFollowingDirectories(ctx context.Context, scan *dire
 			queries[index] = newListQuery(after.Parent, after.Name, maxScanSpan, true)
 		}
 		answers, _, err := c.client.meta.Query(ctx, queries...)
-		logFetchError(err)
+		logPreloadError(err)
 		var subdirectories []Link
 		for index, answer := range answers {
 			if batch[index].Parent != scan.directory { // preloadBatch has those.

@@ -161,8 +161,6 @@ func (s *chunkStore) DiscardChunks(lease core.LeaseID, chunks []*pb.Chunk) {
 	s.client.discardChunks(lease, s.addPushedSites(chunks), 0)
 }
 
-func isInline(chunk *pb.Chunk) bool { return len(chunk.GetInlineData()) == int(chunk.GetLength()) }
-
 // ReadChunk implements content.Store. Placement may have moved the chunk since
 // the file was opened, so a failed read is repeated if its locations changed.
 func (s *chunkStore) ReadChunk(ctx context.Context, chunk *pb.Chunk, buffer []byte, offset int) error {
@@ -186,7 +184,7 @@ func (s *chunkStore) ReadChunk(ctx context.Context, chunk *pb.Chunk, buffer []by
 }
 
 func (s *chunkStore) readFromLocations(ctx context.Context, chunk *pb.Chunk, buffer []byte, offset int) error {
-	if s.isUncached || isInline(chunk) {
+	if s.isUncached || core.IsInline(chunk) {
 		data, err := s.client.volumes.Read(ctx, chunk, s.getAllowed(), offset, len(buffer))
 		copy(buffer, data)
 		return err

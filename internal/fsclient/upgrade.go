@@ -192,7 +192,7 @@ func (s *save) protectCurrentVersion(ctx context.Context) error {
 	}
 	getReachable := sync.OnceValue(func() core.LocationSet { return c.volumes.GetReachableLocations(ctx) })
 	suspects := slices.DeleteFunc(slices.Clone(entry.Inode.GetVersion().GetChunks()), func(chunk *pb.Chunk) bool {
-		return isInline(chunk) || survivesSiteLoss(chunk, core.GetLocations(chunk)&getReachable())
+		return core.IsInline(chunk) || survivesSiteLoss(chunk, core.GetLocations(chunk)&getReachable())
 	})
 	unprotected, err := s.findUnprotectedChunks(ctx, suspects)
 	if err != nil {

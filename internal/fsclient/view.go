@@ -18,7 +18,7 @@ func (f *File) FindView(offset int64, length int) *chunkcache.View {
 	if view == nil {
 		return nil
 	}
-	f.readAhead.recordRead(f.client, f.base, offset, int64(length))
+	f.readAhead.RecordRead(f.base.toReadAheadFile(), offset, int64(length))
 	f.store.recordRead(chunk, length)
 	if chunkOffset == 0 {
 		f.store.rememberChunks(chunk)

@@ -1,4 +1,4 @@
-package fsclient
+package readahead
 
 import (
 	"slices"
@@ -9,30 +9,32 @@ import (
 )
 
 const (
-	// In a smaller file, such as a program, the read-arounds soon cover bytes that are needed.
-	minReadAroundFileSize = 32 << 20
+	// MinReadAroundFileSize excludes files such as programs, whose read-arounds soon cover bytes that are needed.
+	MinReadAroundFileSize = 32 << 20
 	// maxDeclinedCount exceeds the 100 misses after which the kernel stops reading around.
 	maxDeclinedCount = 128
 )
 
-// DeclineReadAround reports whether the caller should not read a range around one page that a program needs, because
+// DeclineReadAround reports whether the caller should not read a range of file around one page that a program needs, because
 // it would cross the WAN and no read is near it. isPageFault must confirm that the range is one; it is called last.
 // Once the program reads a second block of a declined range, all of that is fetched.
-func (f *File) DeclineReadAround(offset, length int64, isPageFault func() bool) bool {
-	f.mutex.RLock()
-	defer f.mutex.RUnlock()
-	if f.isClosed || f.options.Write || f.options.Uncached || f.base == nil || f.base.Inode.GetVersion().GetSize() < minReadAroundFileSize {
+func (r *Reader) DeclineReadAround(file File, offset, length int64, isPageFault func() bool) bool {
+	if file.Inode.GetVersion().GetSize() < MinReadAroundFileSize {
 		return false
 	}
 	around := pattern.Range{Start: offset, End: offset + length}
-	isRemote := func(r chunkcache.Range) bool { return !f.client.isAtSite(r.Chunk) && !f.client.cache.HasPrefix(r) }
-	if !f.readAhead.isIsolated(around) || !slices.ContainsFunc(listChunkRanges(f.base, around), isRemote) || !isPageFault() {
+	if !r.isIsolated(around) || !slices.ContainsFunc(file.ListChunkRanges(around), r.fetcher.isRemote) || !isPageFault() {
 		return false
 	}
-	f.readAhead.mutex.Lock()
-	defer f.readAhead.mutex.Unlock()
-	f.readAhead.declined = append(f.readAhead.declined, declinedRange{Range: around, firstBlock: -1})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.declined = append(r.declined, declinedRange{Range: around, firstBlock: -1})
 	return true
+}
+
+// isRemote reports whether a read of byteRange may cross the WAN.
+func (f *Fetcher) isRemote(byteRange chunkcache.Range) bool {
+	return !f.isAtSite(byteRange.Chunk) && !f.options.Cache.HasPrefix(byteRange)
 }
 
 // declinedRange is a read-around that was not fetched.
@@ -42,7 +44,7 @@ type declinedRange struct {
 }
 
 // isIsolated reports whether around is far from all reads, in a file whose faults have been scattered so far.
-func (r *readAhead) isIsolated(around pattern.Range) bool {
+func (r *Reader) isIsolated(around pattern.Range) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.expected.IsKnown() || len(r.declined) >= maxDeclinedCount || r.denseCount > len(r.declined) {
@@ -52,7 +54,7 @@ func (r *readAhead) isIsolated(around pattern.Range) bool {
 }
 
 // completeDeclinedRange fetches the declined range in which read is the second block.
-func (r *readAhead) completeDeclinedRange(client *Client, entry *Entry, read pattern.Range) {
+func (r *Reader) completeDeclinedRange(file File, read pattern.Range) {
 	index := slices.IndexFunc(r.declined, func(other declinedRange) bool { return other.Start <= read.Start && read.Start < other.End })
 	if index < 0 {
 		return
@@ -60,7 +62,7 @@ func (r *readAhead) completeDeclinedRange(client *Client, entry *Entry, read pat
 	if declined, block := &r.declined[index], read.Start/core.BlockSize; declined.firstBlock < 0 {
 		declined.firstBlock = block
 	} else if declined.firstBlock != block {
-		client.fetchToMemory(r.getContext(client), listChunkRanges(entry, declined.Range))
+		r.fetcher.fetchToMemory(r.getContext(), file.ListChunkRanges(declined.Range))
 		r.declined, r.denseCount = slices.Delete(r.declined, index, index+1), r.denseCount+1
 	}
 }

@@ -1,4 +1,4 @@
-package fsclient
+package readahead
 
 import (
 	"context"
@@ -18,7 +18,7 @@ const (
 // upcomingFile is a predicted file that is being brought to the site.
 type upcomingFile struct {
 	ctx          context.Context // Of its prediction.
-	entry        *Entry
+	file         File
 	next         *upcomingFile
 	requestedEnd int64 // Of the bytes that have been requested into memory.
 }
@@ -31,15 +31,15 @@ type upcomingTable struct {
 	lastByPrediction map[context.Context]*upcomingFile
 }
 
-// appendFile adds entry to the prediction that ends with ctx.
-func (t *upcomingTable) appendFile(ctx context.Context, entry *Entry) {
+// appendFile adds file to the prediction that ends with ctx.
+func (t *upcomingTable) appendFile(ctx context.Context, file File) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.files == nil {
 		t.files, _ = simplelru.NewLRU[Link, *upcomingFile](maxUpcomingCount, nil) // It fails only for a size below 1.
 		t.lastByPrediction = map[context.Context]*upcomingFile{}
 	}
-	added := &upcomingFile{ctx: ctx, entry: entry}
+	added := &upcomingFile{ctx: ctx, file: file}
 	if last := t.lastByPrediction[ctx]; last != nil {
 		last.next = added
 	} else {
@@ -50,22 +50,22 @@ func (t *upcomingTable) appendFile(ctx context.Context, entry *Entry) {
 		})
 	}
 	t.lastByPrediction[ctx] = added
-	t.files.Add(entry.Link, added)
+	t.files.Add(file.Link, added)
 }
 
 // preloadSuccessors starts loading the first byteCount bytes of the files that are predicted after link.
-func (c *Client) preloadSuccessors(link Link, byteCount int64) {
-	t := &c.upcoming
+func (f *Fetcher) preloadSuccessors(link Link, byteCount int64) {
+	t := &f.upcoming
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.files == nil || !t.files.Contains(link) {
 		return
 	}
-	file, _ := t.files.Peek(link)
-	for count := 0; count < maxSuccessorCount && byteCount > 0 && file.next != nil; count++ {
-		file = file.next
-		end := min(findWindowLimit(file.entry.Inode.GetVersion(), 0, maxWindowChunkCount/maxSuccessorCount), pattern.RoundUpToChunk(byteCount))
-		c.fetchToMemory(file.ctx, listChunkRanges(file.entry, pattern.Range{Start: file.requestedEnd, End: end}))
-		file.requestedEnd, byteCount = max(file.requestedEnd, end), byteCount-int64(file.entry.Inode.GetVersion().GetSize())
+	successor, _ := t.files.Peek(link)
+	for count := 0; count < maxSuccessorCount && byteCount > 0 && successor.next != nil; count++ {
+		successor = successor.next
+		end := min(findWindowLimit(successor.file.Inode.GetVersion(), 0, maxWindowChunkCount/maxSuccessorCount), pattern.RoundUpToChunk(byteCount))
+		f.fetchToMemory(successor.ctx, successor.file.ListChunkRanges(pattern.Range{Start: successor.requestedEnd, End: end}))
+		successor.requestedEnd, byteCount = max(successor.requestedEnd, end), byteCount-int64(successor.file.Inode.GetVersion().GetSize())
 	}
 }

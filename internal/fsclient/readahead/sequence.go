@@ -1,4 +1,4 @@
-package fsclient
+package readahead
 
 import (
 	"context"
@@ -9,15 +9,12 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/pattern"
 	"github.com/tallowmere/shotfs/internal/fsclient/sequence"
-	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
 	maxSequenceCount = 256
 	// maxWindowFileCount sustains 2,000 small files a second at a round trip of 250 ms.
 	maxWindowFileCount = 512
-	// minPreloadCount restricts the preloading of entries, which costs the leader memory, to long scans of small files.
-	minPreloadCount = 32
 )
 
 // sequenceKey identifies the files of a directory that differ only in their frame
@@ -36,11 +33,11 @@ type sequenceTable struct {
 }
 
 // getPredictors returns the predictors of the sequences that link is part of, most specific first.
-func (c *Client) getPredictors(link Link) (predictors []*sequence.Predictor) {
+func (f *Fetcher) getPredictors(link Link) (predictors []*sequence.Predictor) {
 	if link.Parent == 0 {
 		return nil
 	}
-	table := &c.sequences
+	table := &f.sequences
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if table.predictors == nil {
@@ -51,11 +48,11 @@ func (c *Client) getPredictors(link Link) (predictors []*sequence.Predictor) {
 	if keys[0].pattern != "" {
 		keys = append(keys, sequenceKey{directory: link.Parent})
 	}
-	windows := sequence.Windows{InitialBytes: c.prefetches.InitialWindow, MaxBytes: c.prefetches.MaxWindow, MaxFileCount: maxWindowFileCount}
+	windows := sequence.Windows{InitialBytes: f.prefetches.InitialWindow, MaxBytes: f.prefetches.MaxWindow, MaxFileCount: maxWindowFileCount}
 	for _, key := range keys {
 		predictor, ok := table.predictors.Get(key)
 		if !ok {
-			predictor = sequence.NewPredictor(c.lifetime, directoryFetcher{c, link.Parent}, windows, key.pattern != "")
+			predictor = sequence.NewPredictor(f.lifetime, directoryFetcher{f, link.Parent}, windows, key.pattern != "")
 			table.predictors.Add(key, predictor)
 		}
 		predictors = append(predictors, predictor)
@@ -64,13 +61,13 @@ func (c *Client) getPredictors(link Link) (predictors []*sequence.Predictor) {
 }
 
 // beginSequenceFile reports the first read of a file, whose reads footprint will record.
-func (c *Client) beginSequenceFile(entry *Entry, footprint *pattern.Footprint) (expected sequence.Expectation) {
-	visit := sequence.Visit{Name: entry.Link.Name, VersionID: entry.Inode.GetVersion().GetId(), Footprint: footprint}
-	for _, predictor := range c.getPredictors(entry.Link) {
+func (f *Fetcher) beginSequenceFile(file File, footprint *pattern.Footprint) (expected sequence.Expectation) {
+	visit := sequence.Visit{Name: file.Link.Name, VersionID: file.Inode.GetVersion().GetId(), Footprint: footprint}
+	for _, predictor := range f.getPredictors(file.Link) {
 		if expected.IsKnown() {
 			predictor.RecordFile(visit)
 		} else {
-			expected = c.sequences.companions.BeginFrame(predictor, visit)
+			expected = f.sequences.companions.BeginFrame(predictor, visit)
 		}
 	}
 	return expected
@@ -78,44 +75,30 @@ func (c *Client) beginSequenceFile(entry *Entry, footprint *pattern.Footprint) (
 
 // predictPlayback reports that a file which no sequence predicted is being read from its start.
 // Smaller frames than a chunk leave the link idle anyway.
-func (c *Client) predictPlayback(entry *Entry) {
-	version := entry.Inode.GetVersion()
-	if predictors := c.getPredictors(entry.Link); len(predictors) > 0 && version.GetSize() > core.MaxChunkSize && !c.isAtSite(version.GetChunks()[0]) {
-		c.sequences.companions.PredictPlayback(predictors[0], entry.Link.Name)
+func (f *Fetcher) predictPlayback(file File) {
+	version := file.Inode.GetVersion()
+	if predictors := f.getPredictors(file.Link); len(predictors) > 0 && version.GetSize() > core.MaxChunkSize && !f.isAtSite(version.GetChunks()[0]) {
+		f.sequences.companions.PredictPlayback(predictors[0], file.Link.Name)
 	}
 }
 
 // directoryFetcher implements sequence.Directory.
 type directoryFetcher struct {
-	client    *Client
+	fetcher   *Fetcher
 	directory core.InodeID
 }
 
 // ListNames implements sequence.Directory.
-func (d directoryFetcher) ListNames(ctx context.Context, afterName string, limit int) (names []string) {
-	entries, _, err := d.client.List(ctx, d.directory, afterName, limit, false)
+func (d directoryFetcher) ListNames(ctx context.Context, afterName string, limit int) []string {
+	names, err := d.fetcher.options.Namespace.ListNames(ctx, d.directory, afterName, limit)
 	logFetchError(err)
-	for _, entry := range entries {
-		names = append(names, string(entry.GetName()))
-	}
 	return names
 }
 
-// lookUpFiles returns the entries that exist and may be read at this site, and the version ID of each name.
-func (d directoryFetcher) lookUpFiles(ctx context.Context, names []string) (entries []*Entry, versionIDs []uint64) {
-	queries := make([]*pb.Query, len(names))
-	for position, name := range names {
-		queries[position] = Link{d.directory, name}.newLookupQuery()
-	}
-	answers, index, err := d.client.meta.Query(ctx, queries...)
+func (d directoryFetcher) lookUpFiles(ctx context.Context, names []string) (files []File, versionIDs []uint64) {
+	files, versionIDs, err := d.fetcher.options.Namespace.LookUpFiles(ctx, d.directory, names)
 	logFetchError(err)
-	for position, answer := range answers {
-		versionIDs = append(versionIDs, answer.GetInode().GetVersion().GetId())
-		if entry, err := decodeEntry(Link{d.directory, names[position]}, answer, index); err == nil && d.client.checkResidency(entry.allowed, "") == nil {
-			entries = append(entries, entry)
-		}
-	}
-	return entries, versionIDs
+	return files, versionIDs
 }
 
 // LookUpVersions implements sequence.Directory.
@@ -127,12 +110,12 @@ func (d directoryFetcher) LookUpVersions(ctx context.Context, names []string) []
 // FetchFiles implements sequence.Directory. It fetches at most the largest
 // window, in case the files are much larger than those read so far.
 func (d directoryFetcher) FetchFiles(ctx context.Context, request sequence.FetchRequest) []uint64 {
-	entries, versionIDs := d.lookUpFiles(ctx, request.Names)
-	budget := d.client.prefetches.MaxWindow
+	files, versionIDs := d.lookUpFiles(ctx, request.Names)
+	budget := d.fetcher.prefetches.MaxWindow
 	var fetchedBytes int64
-	var preloaded []*Entry
-	for _, entry := range entries {
-		version := entry.Inode.GetVersion()
+	fetched := make([]File, 0, len(files))
+	for _, file := range files {
+		version := file.Inode.GetVersion()
 		size := findWindowLimit(version, 0, maxWindowChunkCount/len(request.Names))
 		if request.MaxBytes > 0 && fetchedBytes+size > request.MaxBytes {
 			continue
@@ -147,20 +130,16 @@ func (d directoryFetcher) FetchFiles(ctx context.Context, request sequence.Fetch
 		}
 		fetchedBytes += byteCount
 		prefetchedFileCount.Inc()
-		if byteCount*maxWindowFileCount <= d.client.getMemoryWindow() || request.MaxBytes > 0 {
-			d.client.fetchToMemory(ctx, listChunkRanges(entry, ranges...))
+		if byteCount*maxWindowFileCount <= d.fetcher.getMemoryWindow() || request.MaxBytes > 0 {
+			d.fetcher.fetchToMemory(ctx, file.ListChunkRanges(ranges...))
 		} else {
-			d.client.fetchToSite(ctx, listChunkRanges(entry, ranges...), entry)
+			d.fetcher.fetchToSite(ctx, file.ListChunkRanges(ranges...), &file)
 			if request.Parts == nil {
-				d.client.upcoming.appendFile(ctx, entry)
+				d.fetcher.upcoming.appendFile(ctx, file)
 			}
 		}
-		if isCacheable(entry.Inode) {
-			preloaded = append(preloaded, entry)
-		}
+		fetched = append(fetched, file)
 	}
-	if d.client.entries != nil && len(preloaded) >= minPreloadCount {
-		go d.client.entries.preloadEntries(ctx, preloaded)
-	}
+	d.fetcher.options.Delegations.PreloadEntries(ctx, fetched)
 	return versionIDs
 }
