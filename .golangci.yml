@@ -167,6 +167,7 @@ linters:
           deny: [{pkg: github.com/tallowmere/shotfs/internal/fsclient, desc: only package fsclient connects the jobs of a client}]
           allow:
             - github.com/tallowmere/shotfs/internal/fsclient/chunkcache
+            - github.com/tallowmere/shotfs/internal/fsclient/content
             - github.com/tallowmere/shotfs/internal/fsclient/pattern
             - github.com/tallowmere/shotfs/internal/fsclient/prefetch
             - github.com/tallowmere/shotfs/internal/fsclient/sequence
