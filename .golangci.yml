@@ -163,12 +163,14 @@ linters:
         # The jobs of a client reach it only through their own interfaces, and each other not at all.
         fsclient-jobs:
           list-mode: lax
-          files: ["${base-path}/internal/fsclient/readahead/*.go", "!$test"]
+          files: ["${base-path}/internal/fsclient/{locks,readahead}/*.go", "!$test"]
           deny: [{pkg: github.com/tallowmere/shotfs/internal/fsclient, desc: only package fsclient connects the jobs of a client}]
           allow:
             - github.com/tallowmere/shotfs/internal/fsclient/chunkcache
             - github.com/tallowmere/shotfs/internal/fsclient/content
+            - github.com/tallowmere/shotfs/internal/fsclient/ordered
             - github.com/tallowmere/shotfs/internal/fsclient/pattern
+            - github.com/tallowmere/shotfs/internal/fsclient/pendingsave
             - github.com/tallowmere/shotfs/internal/fsclient/prefetch
             - github.com/tallowmere/shotfs/internal/fsclient/sequence
         fuse:

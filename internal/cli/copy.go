@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/fsclient/treecopy"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/tools/console"
@@ -101,7 +102,7 @@ func runWithFileClient(command *cobra.Command, mountPath string, followsLast boo
 		return err
 	}
 	defer connection.Close()
-	command.SetContext(fsclient.WithLockCheck(command.Context(), connection.CheckLocks))
+	command.SetContext(locks.WithLockCheck(command.Context(), connection.CheckLocks))
 	return run(commandTarget{client, located.NamespacePath, func(inode core.InodeID) { connection.ReportOverwrite(command.Context(), inode) }})
 }
 

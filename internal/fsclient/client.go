@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/fsclient/fanout"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/readahead"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
@@ -93,7 +94,7 @@ type Client struct {
 	nameChanges  nameChangeTable
 	reservations reservationTable
 	headrooms    headroomTable
-	locks        lockTable
+	locks        *locks.Table
 	readAhead    *readahead.Fetcher
 	clones       *cloneState
 	policy       atomic.Pointer[activePolicy]
@@ -143,6 +144,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 	}
 	c.verifications = newVerificationCache()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.locks = locks.NewTable(c.lifetime, c.getLease)
 	c.meta = metaclient.New(metaEndpoint, options.Site, metaclient.Options{
 		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,
 		SummarizeFailedSaves: c.summarizeFailedSaves, WaitsForSaveTimeout: true,
@@ -311,7 +313,7 @@ func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb
 		}
 		if getChangedLink(mutation) != nil || mutation.GetRenameEntry() != nil || mutation.GetSetAttributes() != nil {
 			failpoint.Reach("before-change")
-			if mutation.LockLease, err = c.checkCallerLocks(ctx, lease); err != nil {
+			if mutation.LockLease, err = c.locks.CheckCallerLocks(ctx, lease); err != nil {
 				return nil, err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/failpoint"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -78,7 +79,7 @@ func (f *File) attemptCommit(ctx context.Context) *failedSave {
 
 // sealDraft returns the save of the uncommitted changes.
 func (f *File) sealDraft() *save {
-	f.wasLockHeld = f.wasLockHeld || f.client.holdsAnyLock()
+	f.wasLockHeld = f.wasLockHeld || f.client.locks.HoldsAnyLock()
 	attempt := f.client.sealSave(f.store, f.content, f.buildRequest(0))
 	attempt.checkLease = f.checkLocks
 	f.allowChunkMerge(attempt)
@@ -102,7 +103,7 @@ func (f *File) updateTarget(request *pb.CommitFile) {
 // runSave commits attempt after the earlier saves of its file, while the caller waits.
 func (f *File) runSave(ctx context.Context, attempt *save) error {
 	failpoint.Reach("before-save")
-	ctx = f.withAuthors(ctx)
+	ctx = locks.WithAuthors(ctx, f)
 	unlock, err := f.settleEarlierSaves(ctx, attempt.state)
 	defer unlock()
 	f.updateTarget(attempt.state.GetCommit())

@@ -65,7 +65,7 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 		state.Commit = nil // The content is incomplete.
 	}
 	failedSaveCount.Inc()
-	f.ranges.recordFailedSave()
+	f.guard.RecordFailedSave(f.ranges.changes.written, f.ranges.changes.keptSize)
 	f.commitError = fmt.Errorf("save %q: %w", state.GetPath(), cause)
 	failed := f.client.failedSaves.addSave(state)
 	if !f.content.IsRewritten() && f.content.IsChanged() {

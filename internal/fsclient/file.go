@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/fsclient/readahead"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -28,6 +29,7 @@ type File struct {
 	state     atomic.Pointer[draftState]
 	readAhead readahead.Reader
 	ranges    lockedRanges
+	guard     locks.Guard
 
 	openedInode   uint64
 	writers       writerList
@@ -339,7 +341,7 @@ func (f *File) applyCountedChange(ctx context.Context, change content.Change) er
 	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge && len(change.Data) == 0 {
 		return err
 	}
-	f.writeError, f.commitError, f.wasLockHeld = err, nil, f.wasLockHeld || f.client.holdsAnyLock()
+	f.writeError, f.commitError, f.wasLockHeld = err, nil, f.wasLockHeld || f.client.locks.HoldsAnyLock()
 	f.live.isSaved = false
 	if f.pendingAttributes == nil {
 		f.pendingAttributes = &pb.AttributeChange{}

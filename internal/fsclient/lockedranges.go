@@ -4,11 +4,11 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 )
 
@@ -36,7 +36,7 @@ func (c *changedRanges) removeRange(byteRange content.Range) {
 	}
 }
 
-// lockedRanges tracks the changes of a draft, and the locks under which they were made.
+// lockedRanges tracks the changes of a draft, so that a save under range locks can merge them.
 // The first change after a commit resets it.
 type lockedRanges struct {
 	changes changedRanges // Guarded like File.content.
@@ -46,91 +46,17 @@ type lockedRanges struct {
 	isAppending    atomic.Bool // The latest change was an append.
 	isMerging      atomic.Bool // The latest save applies the changes to another version.
 	// authorsRelyOn is nil until SetAuthorCheck.
-	authorsRelyOn atomic.Pointer[func(LostLock) bool]
-
-	mutex sync.Mutex
-	// lease is that of an exclusive lock during a change, until that lock is released.
-	lease *metaclient.Lease
-	// failedUnlocks has the ranges that were unlocked although their save failed.
-	failedUnlocks content.RangeSet
-	// failedRanges has what a failed save had changed under an exclusive lock.
-	failedRanges content.RangeSet
-	// lockedInodes are those on which a lock was granted through the file, the latest last. The slice is immutable.
-	lockedInodes []core.InodeID
-}
-
-func (l *lockedRanges) recordLockedInode(inode core.InodeID) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !slices.Contains(l.lockedInodes, inode) {
-		l.lockedInodes = append(slices.Clip(l.lockedInodes), inode)
-	}
-}
-
-func (l *lockedRanges) listLockedInodes() []core.InodeID {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.lockedInodes
-}
-
-func (l *lockedRanges) getLockState() (lease *metaclient.Lease, failedUnlocks content.RangeSet) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.lease, slices.Clone(l.failedUnlocks)
-}
-
-func (l *lockedRanges) runLocked(update func()) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	update()
-}
-
-func (l *lockedRanges) recordFailedUnlock(released content.RangeSet) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, byteRange := range released {
-		l.failedUnlocks = l.failedUnlocks.Add(byteRange)
-	}
-}
-
-// recordFailedSave needs the lock of changes.
-func (l *lockedRanges) recordFailedSave() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.lease != nil {
-		l.failedRanges = slices.Clone(l.changes.written).Add(content.Range{Start: l.changes.keptSize, End: math.MaxInt64})
-	}
-}
-
-// recordUnlock precedes the end of an exclusive lock on released. If that covers a save which has failed, such as
-// the close of the holder's other descriptor, another client may change those bytes, as after a failed unlock.
-func (l *lockedRanges) recordUnlock(released content.RangeSet) {
-	var hasFailed bool
-	l.runLocked(func() {
-		hasFailed = slices.ContainsFunc(released, func(byteRange content.Range) bool { return len(l.failedRanges.Intersect(byteRange)) > 0 })
-	})
-	if hasFailed {
-		l.recordFailedUnlock(released)
-	}
-}
-
-// recordLastUnlock follows the release of the last exclusive lock of lease, which has not ended.
-func (l *lockedRanges) recordLastUnlock(lease *metaclient.Lease) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.lease == lease {
-		l.lease = nil
-	}
+	authorsRelyOn atomic.Pointer[func(locks.LostLock) bool]
 }
 
 func (f *File) hasLostLockChanges(currentLease *metaclient.Lease) bool {
-	lease, _ := f.ranges.getLockState()
+	lease, _ := f.guard.GetState()
 	return f.content.IsChanged() && lease != nil && lease != currentLease
 }
 
 // HasFailedUnlock reports whether an unlock has failed to save the latest changes.
 func (f *File) HasFailedUnlock() bool {
-	_, failedUnlocks := f.ranges.getLockState()
+	_, failedUnlocks := f.guard.GetState()
 	return len(failedUnlocks) > 0
 }
 
@@ -171,22 +97,19 @@ func (f *File) trackChange(ctx context.Context, change content.Change) error {
 		return err
 	}
 	ranges, changes := &f.ranges, &f.ranges.changes
-	locks := f.client.locks.getExclusiveLocks(core.InodeID(f.inode.GetId()))
-	if locks.lease == nil {
-		locks.lease = f.findWALIndexLease()
+	held := f.client.locks.GetExclusiveLocks(core.InodeID(f.inode.GetId()))
+	if held.Lease == nil {
+		held.Lease = f.findWALIndexLease()
 	}
-	ranges.runLocked(func() {
-		if !f.content.IsChanged() {
-			changes.keptSize, changes.minSize, ranges.lease, ranges.failedUnlocks, ranges.failedRanges = math.MaxInt64, 0, nil, nil, nil
-			if !f.hasSealedAppend() {
-				changes.written = nil
-			}
+	isFirst := !f.content.IsChanged()
+	if isFirst {
+		changes.keptSize, changes.minSize = math.MaxInt64, 0
+		if !f.hasSealedAppend() {
+			changes.written = nil
 		}
-		if locks.lease != nil && (ranges.lease == nil || locks.lease.HasEnded()) {
-			ranges.lease = locks.lease
-		}
-	})
-	usesRangeLocks := ranges.usesRangeLocks.Load() || len(locks.partial) > 0
+	}
+	f.guard.RecordChange(held.Lease, isFirst)
+	usesRangeLocks := ranges.usesRangeLocks.Load() || len(held.Partial) > 0
 	ranges.usesRangeLocks.Store(usesRangeLocks)
 	switch {
 	case change.Kind == content.KindTruncate:
@@ -203,7 +126,7 @@ func (f *File) trackChange(ctx context.Context, change content.Change) error {
 		f.content.MarkRewritten() // The current version may have bytes where the content has a hole.
 	}
 	if !usesRangeLocks && len(changes.written) > maxUnlockedRangeCount {
-		changes.written, changes.keptSize = content.RangeSet{wholeFile}, 0
+		changes.written, changes.keptSize = content.RangeSet{locks.WholeFile}, 0
 	}
 	return nil
 }

@@ -9,12 +9,13 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // setRangeLock uses the start of the range as the holder.
 func setRangeLock(t *testing.T, file *File, lockType pb.LockType, start, end int64) error {
-	_, err := file.SetLock(t.Context(), holderKey{holder: uint64(start)}.newLock(lockType, content.Range{Start: start, End: end}))
+	_, err := file.SetLock(t.Context(), locks.NewLock(uint64(start), false, lockType, content.Range{Start: start, End: end}))
 	return err
 }
 
@@ -136,7 +137,7 @@ func TestLockTableFollowsTheGrantedRanges(t *testing.T) {
 	require.NoError(t, setRangeLock(t, other, pb.LockType_LOCK_TYPE_SHARED, 0, 2))
 	coretest.RequireKind(t, core.KindWouldBlock, setRangeLock(t, other, pb.LockType_LOCK_TYPE_EXCLUSIVE, 0, 2))
 	require.NoError(t, setRangeLock(t, file, pb.LockType_LOCK_TYPE_UNLOCK, 0, 2))
-	require.False(t, f.writer.holdsAnyLock())
+	require.False(t, f.writer.locks.HoldsAnyLock())
 }
 
 func TestLostLockFailsItsCallersChangesOfOtherFiles(t *testing.T) {
@@ -146,7 +147,7 @@ func TestLostLockFailsItsCallersChangesOfOtherFiles(t *testing.T) {
 	require.NoError(t, waitForExclusiveLock(t.Context(), lockFile))
 	file := f.writer.startOverwrite("data", []byte("stale"))
 	f.writer.expireLease()
-	holder := WithCaller(t.Context(), func(lost LostLock) bool { return lost.Holder == testHolder })
+	holder := locks.WithCaller(t.Context(), func(lost locks.LostLock) bool { return lost.Holder == testHolder })
 	coretest.RequireKind(t, core.KindLeaseEnded, file.Close(holder))
 	coretest.RequireKind(t, core.KindLeaseEnded, f.writer.Rename(holder, getRootLink("staged"), getRootLink("published"), RenameOptions{}))
 	coretest.RequireKind(t, core.KindLeaseEnded, f.writer.Remove(holder, getRootLink("staged"), false))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -97,7 +98,7 @@ func TestHolderThatLostItsLeaseCannotChangeAttributes(t *testing.T) {
 	paused := f.writer.openFile("asset", OpenOptions{})
 	_, err := paused.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE))
 	require.NoError(t, err)
-	holder, change := WithCaller(t.Context(), func(LostLock) bool { return true }), &pb.AttributeChange{SetXattrs: []*pb.Xattr{{Name: []byte("user.version")}}}
+	holder, change := locks.WithCaller(t.Context(), func(locks.LostLock) bool { return true }), &pb.AttributeChange{SetXattrs: []*pb.Xattr{{Name: []byte("user.version")}}}
 	require.NoError(t, paused.SetAttributes(holder, change))
 	f.writer.expireLease()
 	coretest.RequireKind(t, core.KindLeaseEnded, paused.SetAttributes(holder, change))
@@ -112,7 +113,7 @@ func TestLostSharedLockFailsSavesOnlyForALockFile(t *testing.T) {
 		file := f.writer.openFile(name, OpenOptions{})
 		_, err := file.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_SHARED))
 		require.NoError(t, err)
-		contexts[name] = WithCaller(t.Context(), func(lock LostLock) bool { return lock.Inode == file.GetEntry().ID() })
+		contexts[name] = locks.WithCaller(t.Context(), func(lock locks.LostLock) bool { return lock.Inode == file.GetEntry().ID() })
 	}
 	f.writer.expireLease()
 	require.NoError(t, f.writer.openFile("frame", OpenOptions{Write: true}).Sync(contexts["input"]))

@@ -42,7 +42,7 @@ func (f *File) CanMirror() bool {
 	if !state.isRewritten {
 		return state.isNamed || !f.options.Write
 	}
-	lease, failedUnlocks := f.ranges.getLockState()
+	lease, failedUnlocks := f.guard.GetState()
 	return len(failedUnlocks) == 0 && (lease == nil || !lease.HasEnded())
 }
 

@@ -20,7 +20,7 @@ func (f *File) saveBeforeMixing(ctx context.Context, change content.Change) cont
 	}
 	isExtension := change.Kind == content.KindTruncate && change.Offset >= int64(max(state.entry.Inode.GetVersion().GetSize(), 1))
 	switch {
-	case f.ranges.usesRangeLocks.Load() || len(f.client.locks.getExclusiveLocks(state.entry.ID()).partial) > 0:
+	case f.ranges.usesRangeLocks.Load() || len(f.client.locks.GetExclusiveLocks(state.entry.ID()).Partial) > 0:
 		if err := f.Sync(context.WithoutCancel(ctx)); err != nil {
 			f.lock()
 			defer f.unlock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -23,7 +24,7 @@ type staleContent struct {
 // moveToCurrentVersion follows the grant of lock.
 func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDrop func(), isSoleAuthor func() bool) (hasMoved bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
-		if f.hasLostReadLock(GetLockRange(lock)) {
+		if f.hasLostReadLock(locks.GetRange(lock)) {
 			return false, core.Errorf(core.KindWouldBlock, "the holder of a lost shared lock still reads inode %d", f.GetEntry().ID())
 		}
 		f.grantSequence.Store(f.client.drafts.lastGrantSequence.Add(1))
@@ -57,14 +58,14 @@ func (f *File) applyMoveRule(ctx, saveContext context.Context, lock *pb.Lock, be
 		}
 		f.observeAttributes(current.Inode)
 		version, changes := current.Inode.GetVersion(), &f.ranges.changes
-		if rule == moveWithChanges && GetLockRange(lock) != wholeFile && int64(version.GetSize()) <= changes.keptSize {
+		if rule == moveWithChanges && locks.GetRange(lock) != locks.WholeFile && int64(version.GetSize()) <= changes.keptSize {
 			changes.keptSize = math.MaxInt64 // The truncation removes nothing now, and must not remove ranges that are saved later.
 		}
 		isCurrent := version.GetId() == f.contentVersionID
 		if (rule == moveAfterCommit && isCurrent) || (rule == moveWithChanges && (isCurrent || changes.keptSize == 0)) {
 			return false, nil
 		}
-		if !isCurrent && f.hasLostReadLock(wholeFile) {
+		if !isCurrent && f.hasLostReadLock(locks.WholeFile) {
 			return false, ErrVersionLocked
 		}
 		if rule != moveAfterCommit || !f.isDirty() || f.isDeleted() {
@@ -144,12 +145,12 @@ func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, l
 			beforeDrop()
 			f.isAbandoned, f.truncation.olderDrafts = false, nil
 		}
-		f.ranges.runLocked(func() { f.ranges.failedUnlocks = nil })
+		f.guard.ClearFailedUnlocks()
 		f.keepStaleContent(f.listEarlierRanges(lock))
 		f.adoptVersion(current)
 		return nil
 	}
-	_, failedUnlocks := f.ranges.getLockState()
+	_, failedUnlocks := f.guard.GetState()
 	for _, unlocked := range failedUnlocks {
 		f.ranges.changes.removeRange(unlocked)
 	}
@@ -161,7 +162,7 @@ func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, l
 	}
 	if rule == moveWithLockedChanges { // The failed saves stay listed, because the next commit lacks some of their bytes.
 		f.commitError, f.failedSaves = nil, nil
-		f.ranges.runLocked(func() { f.ranges.failedUnlocks = nil })
+		f.guard.ClearFailedUnlocks()
 	}
 	f.keepStaleContent(f.listEarlierRanges(lock))
 	if f.content != nil {
@@ -175,12 +176,12 @@ func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, l
 
 // listEarlierRanges returns the exclusive range locks of this client that lock, which was just granted, did not add.
 func (f *File) listEarlierRanges(lock *pb.Lock) content.RangeSet {
-	table, inode := &f.client.locks, core.InodeID(f.inode.GetId())
-	held := table.getExclusiveLocks(inode).partial
+	table, inode := f.client.locks, core.InodeID(f.inode.GetId())
+	held := table.GetExclusiveLocks(inode).Partial
 	if lock.GetFlock() {
 		return held
 	}
-	for _, added := range table.getHolder(inode, getHolderKey(lock)).addedExclusive {
+	for _, added := range table.GetHoldings(inode, lock.GetHolder(), lock.GetFlock()).AddedExclusive {
 		held = held.Remove(added)
 	}
 	return held

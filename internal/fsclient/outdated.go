@@ -78,7 +78,7 @@ func (f *File) HasVersion(versionID uint64) bool {
 // does not count. If it reports true, the caller must call FinishMove.
 func (f *File) MoveIfUnchanged(ctx context.Context) (hasMoved bool, err error) {
 	isCanceled := func() bool {
-		return f.truncation.isTruncated() && f.client.locks.getExclusiveLocks(f.state.Load().entry.ID()).lease != nil
+		return f.truncation.isTruncated() && f.client.locks.GetExclusiveLocks(f.state.Load().entry.ID()).Lease != nil
 	}
 	if f.options.Truncate || f.state.Load().replacesContent && !isCanceled() {
 		return false, nil

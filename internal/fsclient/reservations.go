@@ -5,13 +5,15 @@ import (
 	"sync"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/ordered"
+	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // reservationTable tracks the names that exclusive creates have reserved at their owners.
 type reservationTable struct {
 	files sync.Map // The *metaclient.Lease of each open *File whose name was reserved.
-	// stale has the *orderedSender of each Link whose reservation is being canceled. Its use needs the name's lock.
+	// stale has the *ordered.Sender of each Link whose reservation is being canceled. Its use needs the name's lock.
 	stale sync.Map
 }
 
@@ -24,11 +26,11 @@ func (t *reservationTable) isInUse(link Link) bool {
 	return false
 }
 
-func (c *Client) sendReservation(ctx context.Context, sender *orderedSender, link Link, isCancellation bool) error {
+func (c *Client) sendReservation(ctx context.Context, sender *ordered.Sender, link Link, isCancellation bool) error {
 	ctx, cancel := context.WithTimeout(ctx, c.meta.GetTimeout())
 	defer cancel()
 	operation := &pb.Mutation_ReserveName{ReserveName: &pb.ReserveName{Link: link.encode(), Cancel: isCancellation}}
-	_, err := sender.sendMutation(ctx, &pb.Mutation{Operation: operation})
+	_, err := sender.SendMutation(ctx, &pb.Mutation{Operation: operation})
 	return err
 }
 
@@ -44,12 +46,12 @@ func (c *Client) reserveName(ctx context.Context, link Link) error {
 		if err != nil {
 			return err
 		}
-		sender := &orderedSender{lease: lease}
+		sender := &ordered.Sender{Lease: lease}
 		err = c.sendReservation(ctx, sender, link, false)
 		if core.GetKind(err) == core.KindLeaseEnded {
 			continue
 		}
-		if isInDoubt(err) {
+		if pendingsave.IsInDoubt(err) {
 			c.cancelReservationLater(link, sender)
 		}
 		return err
@@ -83,7 +85,7 @@ func (f *File) cancelReservation(ctx context.Context) {
 	}
 	f.hasReservation = false
 	// After a failed commit the caller has already waited for save_timeout.
-	if sender := (&orderedSender{lease: c.lease.Load()}); f.commitError != nil || isInDoubt(c.sendReservation(ctx, sender, f.link, true)) {
+	if sender := (&ordered.Sender{Lease: c.lease.Load()}); f.commitError != nil || pendingsave.IsInDoubt(c.sendReservation(ctx, sender, f.link, true)) {
 		c.cancelReservationLater(f.link, sender)
 	}
 }
@@ -98,8 +100,8 @@ func (c *Client) cancelStaleReservation(ctx context.Context, link Link) error {
 	if c.reservations.isInUse(link) {
 		return newExistsError(link)
 	}
-	sender := stale.(*orderedSender)
-	if err := c.sendReservation(ctx, sender, link, true); isInDoubt(err) && !sender.lease.HasEnded() {
+	sender := stale.(*ordered.Sender)
+	if err := c.sendReservation(ctx, sender, link, true); pendingsave.IsInDoubt(err) && !sender.Lease.HasEnded() {
 		return err
 	}
 	c.reservations.stale.Delete(link)
@@ -107,7 +109,7 @@ func (c *Client) cancelStaleReservation(ctx context.Context, link Link) error {
 }
 
 // cancelReservationLater cancels once the owner is reachable, because a mount's lease would otherwise keep the name for weeks.
-func (c *Client) cancelReservationLater(link Link, sender *orderedSender) {
+func (c *Client) cancelReservationLater(link Link, sender *ordered.Sender) {
 	if _, isPending := c.reservations.stale.LoadOrStore(link, sender); isPending {
 		return
 	}

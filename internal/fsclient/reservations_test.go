@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/fsclient/ordered"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -16,7 +17,7 @@ func TestDelayedCancellationSparesTheNextReservation(t *testing.T) {
 	lease.BeginRequest() // It keeps the request ID of the delayed send valid.
 	require.NoError(t, f.remote.reserveName(t.Context(), link))
 	delayed := &pb.Mutation{RequestId: lease.BeginRequest(), Operation: &pb.Mutation_ReserveName{ReserveName: &pb.ReserveName{Link: link.encode(), Cancel: true}}}
-	f.remote.reservations.stale.Store(link, &orderedSender{lease: lease, inDoubt: delayed})
+	f.remote.reservations.stale.Store(link, &ordered.Sender{Lease: lease, InDoubt: delayed})
 
 	_, err := f.remote.Create(t.Context(), link, nil, exclusive)
 	require.NoError(t, err)

@@ -104,7 +104,7 @@ func (c *Client) resolveIncludedSave(ctx context.Context, failed *failedSave) er
 	ctx, cancel := store.withSaveTimeout(ctx)
 	defer cancel()
 	result := (&save{state: included, store: store}).runMachine(ctx, pendingsave.ResolveOnly)
-	if isInDoubt(result.Err) {
+	if pendingsave.IsInDoubt(result.Err) {
 		return result.Err
 	}
 	return c.failedSaves.updateSave(failed, func(state *pb.PendingSave) { pendingsave.RebaseOnIncludedSave(state, result.Commit) })

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -37,11 +38,10 @@ func (t *truncationState) cancelChanges(changeCount uint64, successor *pb.Inode)
 // isOverwrite reports whether a rewritten draft is independent of its base version. A truncation alone
 // never creates a file, and one under a lock may belong to a read-modify-write.
 func (f *File) isOverwrite() bool {
-	var isLocked bool
-	f.ranges.runLocked(func() { isLocked = f.ranges.lease != nil })
+	lockLease, _ := f.guard.GetState()
 	changes := &f.ranges.changes
-	isUntracked := slices.Contains(changes.written, wholeFile) // See maxUnlockedRangeCount.
-	return f.options.Truncate || changes.keptSize == 0 && len(changes.written) > 0 && !isUntracked && !isLocked
+	isUntracked := slices.Contains(changes.written, locks.WholeFile) // See maxUnlockedRangeCount.
+	return f.options.Truncate || changes.keptSize == 0 && len(changes.written) > 0 && !isUntracked && lockLease == nil
 }
 
 func (f *File) recordOlderDrafts() {

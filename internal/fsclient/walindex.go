@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -31,7 +32,7 @@ func (t *draftTable) listByLink(link Link) []*File {
 // checkWALUser follows the test of a lock that no other holder of this client has. SQLite stops only if that test fails.
 func (f *File) checkWALUser(ctx context.Context, tested *pb.Lock, hasConflict bool) error {
 	link, isIndex := f.getWALLink()
-	if !isIndex || GetLockRange(tested) != walIndexLock {
+	if !isIndex || locks.GetRange(tested) != walIndexLock {
 		return nil
 	}
 	if !hasConflict { // A connection that was refused earlier still has the log open as it was then.
@@ -49,7 +50,7 @@ func (f *File) checkWALUser(ctx context.Context, tested *pb.Lock, hasConflict bo
 
 // commitWAL precedes unlock. SQLite closes its log only after the unlock that admits the next client.
 func (f *File) commitWAL(ctx context.Context, unlock *pb.Lock) error {
-	released := f.client.locks.getHolder(f.GetEntry().ID(), getHolderKey(unlock)).granted.Intersect(GetLockRange(unlock))
+	released := f.client.locks.GetHoldings(f.GetEntry().ID(), unlock.GetHolder(), unlock.GetFlock()).Granted.Intersect(locks.GetRange(unlock))
 	if link, isIndex := f.getWALLink(); isIndex && slices.Contains(released, walIndexLock) {
 		return syncFiles(ctx, f.client.drafts.listByLink(link))
 	}
@@ -63,11 +64,11 @@ func (f *File) findWALIndexLease() *metaclient.Lease {
 	if !isLog {
 		return nil
 	}
-	if lease, _ := f.ranges.getLockState(); lease != nil && f.content.IsChanged() {
+	if lease, _ := f.guard.GetState(); lease != nil && f.content.IsChanged() {
 		return nil
 	}
 	for _, index := range f.client.drafts.listByLink(Link{Parent: f.link.Parent, Name: database + "-shm"}) {
-		if lease := f.client.locks.findLease(index.GetEntry().ID(), walIndexLock); lease != nil {
+		if lease := f.client.locks.FindLease(index.GetEntry().ID(), walIndexLock); lease != nil {
 			return lease
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -76,16 +76,16 @@ func (fs *fileSystem) withLockCheck(thread uint32) context.Context {
 }
 
 func (fs *fileSystem) withLockCheckOfProcesses(ctx context.Context, listProcesses func() []uint32) context.Context {
-	return fsclient.WithCaller(ctx, func(lost fsclient.LostLock) bool { return fs.reliesOnLock(listProcesses(), lost) })
+	return locks.WithCaller(ctx, func(lost locks.LostLock) bool { return fs.reliesOnLock(listProcesses(), lost) })
 }
 
 // checkAuthorLocks makes every save of the draft of open depend on the locks of its authors.
 func (fs *fileSystem) checkAuthorLocks(open *openFile) {
-	open.file.SetAuthorCheck(func(lost fsclient.LostLock) bool { return fs.reliesOnLock(fs.listAuthors(open), lost) })
+	open.file.SetAuthorCheck(func(lost locks.LostLock) bool { return fs.reliesOnLock(fs.listAuthors(open), lost) })
 }
 
 // reliesOnLock reports whether one of processes, or an ancestor, has requested, opened or inherited lock.
-func (fs *fileSystem) reliesOnLock(processes []uint32, lock fsclient.LostLock) bool {
+func (fs *fileSystem) reliesOnLock(processes []uint32, lock locks.LostLock) bool {
 	var lockers []*fileHandle
 	var isInheritor bool
 	fs.runLocked(func() {
@@ -108,7 +108,7 @@ func (h *fileHandle) getOpener() uint32 { return cmp.Or(h.opener, proc.GetProces
 
 // hasInheritedLock is for a process that descends from none of holders. /proc does not show the handle of a descriptor, so
 // any of the locked file counts once holders have exited. Until then it counts for a lost flock, if no other open explains it.
-func (fs *fileSystem) hasInheritedLock(process uint32, lock fsclient.LostLock, lockers []*fileHandle, holders []uint32) bool {
+func (fs *fileSystem) hasInheritedLock(process uint32, lock locks.LostLock, lockers []*fileHandle, holders []uint32) bool {
 	if slices.ContainsFunc(holders, proc.IsAlive) && (!lock.HasEnded || !lock.IsFlock || fs.hasOwnOpen(process, lock, lockers)) {
 		return false
 	}
@@ -116,7 +116,7 @@ func (fs *fileSystem) hasInheritedLock(process uint32, lock fsclient.LostLock, l
 }
 
 // hasOwnOpen reports whether process or an ancestor may have opened a handle of the file of lock, other than lockers.
-func (fs *fileSystem) hasOwnOpen(process uint32, lock fsclient.LostLock, lockers []*fileHandle) bool {
+func (fs *fileSystem) hasOwnOpen(process uint32, lock locks.LostLock, lockers []*fileHandle) bool {
 	var others []*fileHandle
 	fs.runLocked(func() {
 		for _, handle := range fs.fileHandles {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -206,9 +207,9 @@ func (fs *fileSystem) recordGrant(handle *fileHandle, holder lockHolder, lock *p
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	request := handle.lockHolders[holder]
-	request.exclusive = slices.Clone(request.exclusive).Remove(fsclient.GetLockRange(lock))
+	request.exclusive = slices.Clone(request.exclusive).Remove(locks.GetRange(lock))
 	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
-		request.grantID, request.exclusive = cmp.Or(request.grantID, fs.lastID), request.exclusive.Add(fsclient.GetLockRange(lock))
+		request.grantID, request.exclusive = cmp.Or(request.grantID, fs.lastID), request.exclusive.Add(locks.GetRange(lock))
 	} else if lock.GetStart() == 0 && lock.GetEnd() >= math.MaxInt64 {
 		request.grantID = 0
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -88,7 +89,7 @@ func (fs *fileSystem) mirrorLock(locker *fileHandle, lock *pb.Lock) error {
 	}
 	holders := listHolderProcesses(locker, lockRequest{process: lock.GetPid()})
 	for _, candidate := range candidates {
-		if fs.isSameFile(candidate, open) && fs.needsJoin(candidate, open, holders, fsclient.GetLockRange(lock)) {
+		if fs.isSameFile(candidate, open) && fs.needsJoin(candidate, open, holders, locks.GetRange(lock)) {
 			drafts = append(drafts, candidate)
 		}
 	}

@@ -43,6 +43,9 @@ func IsTransient(err error) bool {
 	return recovery == recoverByRepeating || recovery == recoverByNewRequest || recovery == recoverByLaterRun
 }
 
+// IsInDoubt reports whether a mutation that returned err has failed, but may take effect.
+func IsInDoubt(err error) bool { return err != nil && IsTransient(err) }
+
 const (
 	minDelay       = 10 * time.Millisecond
 	maxResendDelay = 200 * time.Millisecond
