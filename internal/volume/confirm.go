@@ -372,9 +372,14 @@ func sortByGroup(volumes []*peers.Peer, group peers.Group) {
 	peers.MoveToEnd(volumes, func(peer *peers.Peer) bool { return !slices.Contains(group.Holders, peer) })
 }
 
-// confirmOnSibling sends request to a volume of this site, and gives up as soon as that volume is silent.
+// confirmOnSibling sends request to a volume of this site, and gives up as soon as that volume is silent, so that others are asked.
+// A verification needs every volume's answer, and a repetition would read all copies again, so it ends only once the volume is down.
 func confirmOnSibling(ctx context.Context, peer *peers.Peer, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
-	ctx, cancel := peer.CancelOnSilence(ctx)
+	watchPeer := peer.CancelOnSilence
+	if request.GetVerify() {
+		watchPeer = peer.CancelOnOutage
+	}
+	ctx, cancel := watchPeer(ctx)
 	defer cancel()
 	return volumeclient.ConfirmChunks(ctx, peer.Control, request)
 }

@@ -1,11 +1,17 @@
 package volume
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 func TestConfirmationAsksALaggingVolumeInALaterRound(t *testing.T) {
@@ -18,5 +24,40 @@ func TestConfirmationAsksALaggingVolumeInALaterRound(t *testing.T) {
 		round := c.planRound(site.Location())
 		require.Len(t, round, 1)
 		require.Equal(t, []int{0}, round[expected])
+	}
+}
+
+// delayedVolume answers ConfirmChunks after delay.
+type delayedVolume struct {
+	pb.VolumeClient
+	delay time.Duration
+}
+
+func (v delayedVolume) ConfirmChunks(ctx context.Context, _ *pb.ConfirmChunksRequest, _ ...grpc.CallOption) (*pb.ConfirmChunksResponse, error) {
+	return &pb.ConfirmChunksResponse{}, core.Sleep(ctx, v.delay)
+}
+
+func TestVerificationOnSiblingOutlastsSilenceButNotAnOutage(t *testing.T) {
+	const answerDelay = time.Minute
+	for name, test := range map[string]struct {
+		verify           bool
+		probeDelay       time.Duration
+		expectedDuration time.Duration
+	}{
+		"verification on a slow volume": {true, 2 * time.Second, answerDelay},
+		"verification on a down volume": {true, time.Hour, core.OutageTimeout},
+		"confirmation on a slow volume": {false, 2 * time.Second, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				monitor := peers.NewMonitor(name, 0, func(ctx context.Context) error { return core.Sleep(ctx, test.probeDelay) })
+				peer, startTime := &peers.Peer{Monitor: monitor, Control: delayedVolume{delay: answerDelay}}, time.Now()
+				_, err := confirmOnSibling(t.Context(), peer, &pb.ConfirmChunksRequest{Verify: test.verify})
+				duration := time.Since(startTime)
+				time.Sleep(2 * core.RemoteTimeout) // The running probe must end inside the bubble.
+				require.InDelta(t, test.expectedDuration.Seconds(), duration.Seconds(), 0.5)
+				require.Equal(t, test.expectedDuration == answerDelay, err == nil, "error: %v", err)
+			})
+		})
 	}
 }

@@ -209,10 +209,20 @@ func (m *Monitor) HasRoundTripSamples() bool {
 
 // CancelOnSilence returns a context that also ends when the peer is found silent.
 func (m *Monitor) CancelOnSilence(ctx context.Context) (context.Context, context.CancelFunc) {
+	return m.probeUntil(ctx, m.IsSilent)
+}
+
+// CancelOnOutage returns a context that also ends when the peer is found down.
+func (m *Monitor) CancelOnOutage(ctx context.Context) (context.Context, context.CancelFunc) {
+	return m.probeUntil(ctx, m.IsDown)
+}
+
+// probeUntil probes the peer until condition holds, and then cancels the returned context.
+func (m *Monitor) probeUntil(ctx context.Context, condition func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for core.Sleep(ctx, hedgeInterval) == nil && !m.IsSilent() {
+		for core.Sleep(ctx, hedgeInterval) == nil && !condition() {
 			m.StartProbe()
 		}
 	}()
