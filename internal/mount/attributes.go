@@ -32,7 +32,7 @@ func (n *node) getAttributes() *pb.Inode {
 func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duration {
 	inode := n.getAttributes()
 	*out = permission.ConvertAttributes(n.inode, inode)
-	if n.getIntentDirectory().FillPinnedPermissionsLocked(out) {
+	if n.getIntentDirectory().FillFrozenPermissionsLocked(out) {
 		return 0
 	}
 	if n.directory != nil {

@@ -91,24 +91,24 @@ func (fs intentFilter) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, ou
 			return status
 		}
 	}
-	wasPinned := fs.intents.IsPinned(n.getIntentDirectory())
+	wasFrozen := fs.intents.IsFrozen(n.getIntentDirectory())
 	status := fs.fileSystem.GetAttr(cancel, input, out)
-	if status.Ok() && wasPinned {
-		return fs.intents.AnswerPinnedCheck(input.Caller, n.getIntentDirectory(), fillReplyLocked)
+	if status.Ok() && wasFrozen {
+		return fs.intents.AnswerFrozenCheck(input.Caller, n.getIntentDirectory(), fillReplyLocked)
 	}
 	return status
 }
 
-// getFixedPermissions returns nil unless n is a pinned directory or a placeholder.
+// getFixedPermissions returns nil unless n is a frozen directory or a placeholder.
 func (n *node) getFixedPermissions() *pb.Inode {
-	permissions := n.getIntentDirectory().GetPinnedPermissionsLocked()
+	permissions := n.getIntentDirectory().GetFrozenPermissionsLocked()
 	if permissions == nil && n.original != nil {
 		return n.attributes
 	}
 	return permissions
 }
 
-// GetXAttr gives the kernel the ACL that belongs to the mode of a pinned directory or of a placeholder.
+// GetXAttr gives the kernel the ACL that belongs to the mode of a frozen directory or of a placeholder.
 func (fs intentFilter) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
 	var inode *pb.Inode
 	if name == core.AccessACLName {

@@ -78,7 +78,7 @@ func (l *localStorage) writeSegment(target *segment, data []byte, offset int64) 
 	gapStart := min(target.length, offset)
 	if target.data != nil {
 		if target.isShared {
-			target.moveData(int64(len(target.data)))
+			target.reallocateData(int64(len(target.data)))
 		}
 		clear(target.data[gapStart:offset])
 		copy(target.data[offset:], data)
@@ -112,12 +112,12 @@ func (l *localStorage) growSegment(target *segment, size int64) error {
 	if target.data == nil {
 		l.resident = append(l.resident, target)
 	}
-	target.moveData(size)
+	target.reallocateData(size)
 	return nil
 }
 
-// moveData copies the segment's bytes in memory, if any, to size bytes that no upload reads.
-func (s *segment) moveData(size int64) {
+// reallocateData copies the segment's bytes in memory, if any, to size bytes that no upload reads.
+func (s *segment) reallocateData(size int64) {
 	moved := core.AcquireBuffer(int(size))
 	copy(moved.Data, s.data[:min(s.length, int64(len(s.data)))])
 	s.memory.Release()

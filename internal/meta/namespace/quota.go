@@ -157,9 +157,9 @@ func (p *planner) checkQuotas() error {
 			plan.addGrowth(cmp.Or(newParents[node.id], node.Parent), 1, func() charge { return p.getVersionGrowth(node, version) })
 		case effect.Inode != createdID && effect.GetAddLink() != nil:
 			if node := p.loadInode(effect.Inode); node.Parent != newParents[node.id] {
-				getMoved := func() charge { return p.getSubtreeTotals(node).getCharge() }
-				plan.addGrowth(node.Parent, -1, getMoved)
-				plan.addGrowth(newParents[node.id], 1, getMoved)
+				getSubtreeCharge := func() charge { return p.getSubtreeTotals(node).getCharge() }
+				plan.addGrowth(node.Parent, -1, getSubtreeCharge)
+				plan.addGrowth(newParents[node.id], 1, getSubtreeCharge)
 			}
 		}
 	}

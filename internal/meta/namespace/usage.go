@@ -167,7 +167,7 @@ func (t *transaction) finishUsageChanges() {
 	if len(t.dirtyInodes) == 0 || t.getUsageCursor() == 0 {
 		return
 	}
-	var movedTrees []*cachedTree
+	var reparentedTrees []*cachedTree
 	for _, node := range t.dirtyInodes {
 		if !node.isDirectory() || node.id == rootInode || (node.chargedPosition == directoryPosition{node.Parent, node.isLinked()} && !node.isExpired) {
 			continue
@@ -180,9 +180,9 @@ func (t *transaction) finishUsageChanges() {
 		t.chargeInode(node, 1)
 		tree := t.loadTree(node.id)
 		t.usage.addToAncestry(tree.parent, tree.totals, -1)
-		tree.parent, movedTrees = nil, append(movedTrees, tree)
+		tree.parent, reparentedTrees = nil, append(reparentedTrees, tree)
 	}
-	for _, tree := range movedTrees {
+	for _, tree := range reparentedTrees {
 		if tree.parent == nil { // An inode ID can expire and be used again.
 			tree.parent = t.loadTree(getChargedParent(tree.id, t.findInode(tree.id)))
 			t.usage.addToAncestry(tree.parent, tree.totals, 1)

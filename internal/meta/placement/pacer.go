@@ -14,8 +14,8 @@ const (
 	minBatchInterval = 50 * time.Millisecond
 	// maxBatchInterval keeps up with four times the peak frame rate on a site that is always busy.
 	maxBatchInterval = 100 * time.Millisecond
-	// backlogSpeedup divides the interval while saves arrive faster than it allows.
-	backlogSpeedup = 5
+	// overloadSpeedup divides the interval while saves arrive faster than it allows.
+	overloadSpeedup = 5
 	// A batch is late if it takes targetQueueDelay longer than the fastest recent one.
 	targetQueueDelay = 30 * time.Millisecond
 	// A late batch lengthens the interval by lateStepCount percent, and any other shortens it
@@ -38,7 +38,7 @@ type pacer struct {
 
 	// coveredSaveCount is the number of saves that have shortened a pause, or can no longer.
 	coveredSaveCount int64
-	isBacklogged     bool
+	isOverloaded     bool
 
 	inFlightCount int
 	finished      core.Signal
@@ -82,8 +82,8 @@ func (p *pacer) choosePause(itemCount int, saveCount int64) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.coveredSaveCount = max(p.coveredSaveCount, saveCount-queueCapacity)
-	p.isBacklogged = itemCount == maxBatchSize && saveCount-p.coveredSaveCount >= maxBatchSize
-	if p.isBacklogged {
+	p.isOverloaded = itemCount == maxBatchSize && saveCount-p.coveredSaveCount >= maxBatchSize
+	if p.isOverloaded {
 		p.coveredSaveCount += maxBatchSize
 		p.finished.Broadcast() // More batches may now be in flight.
 	}
@@ -91,8 +91,8 @@ func (p *pacer) choosePause(itemCount int, saveCount int64) time.Duration {
 }
 
 func (p *pacer) getPauseLocked() time.Duration {
-	if p.isBacklogged {
-		return p.interval / backlogSpeedup
+	if p.isOverloaded {
+		return p.interval / overloadSpeedup
 	}
 	return p.interval
 }

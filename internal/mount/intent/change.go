@@ -123,7 +123,7 @@ func (t *Table) obtainResult(change Change) (result Result, status fuse.Status) 
 	if canRetry := !t.takeSpentRetry(thread) && previous == nil; canRetry && t.startIntent(change) {
 		return result, statusStale
 	}
-	if t.IsPinned(change.RemovedDirectory) {
+	if t.IsFrozen(change.RemovedDirectory) {
 		return result, fuse.EBUSY // The intents need the lock that this request holds.
 	}
 	if change.CommitsUnlocked {
@@ -159,7 +159,7 @@ func (t *Table) takeSpentRetry(thread uint32) bool {
 
 // startIntent reports whether change has become its thread's intent.
 func (t *Table) startIntent(change Change) bool {
-	if !change.CommitsUnlocked && !t.IsPinned(change.RemovedDirectory) {
+	if !change.CommitsUnlocked && !t.IsFrozen(change.RemovedDirectory) {
 		return false
 	}
 	thread := change.Caller.Pid
@@ -173,7 +173,7 @@ func (t *Table) startIntent(change Change) bool {
 	for index, changed := range pending.change.Names {
 		nodeID, found := t.answers.findNode(thread, changed.Parent.node.GetID(), changed.Name)
 		n := t.options.Nodes.FindLocked(nodeID)
-		if change.CommitsUnlocked && (!found || !changed.Parent.canPin(pending.credentials, n)) {
+		if change.CommitsUnlocked && (!found || !changed.Parent.canFreeze(pending.credentials, n)) {
 			return false
 		}
 		if n != nil {
@@ -181,7 +181,7 @@ func (t *Table) startIntent(change Change) bool {
 		}
 	}
 	for _, changed := range pending.change.Names {
-		t.pinDirectoryLocked(changed.Parent, pending)
+		t.freezeDirectoryLocked(changed.Parent, pending)
 		if changed.node != nil {
 			t.options.Nodes.RetainLocked(changed.node.GetID())
 		}
@@ -260,7 +260,7 @@ func (t *Table) endIntent(pending *Intent) (result Result, isCommitted bool) {
 	return pending.result, isCommitted
 }
 
-// cancel unpins the parents of i.
+// cancel unfreezes the parents of i.
 func (i *Intent) cancel() {
 	i.state = intentCanceled
 	for _, changed := range i.change.Names {

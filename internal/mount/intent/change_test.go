@@ -94,7 +94,7 @@ func (m *fakeMount) sendUnlink(discard func()) fuse.Status {
 // sendCheck sends the GETATTR of the parent, and returns the mode of the reply.
 func (m *fakeMount) sendCheck() (mode uint32, status fuse.Status) {
 	var out fuse.Attr
-	status, _ = m.table.AnswerCheck(m.table.FindIntent(testThread), m.directory.id, func() { m.parent.FillPinnedPermissionsLocked(&out) })
+	status, _ = m.table.AnswerCheck(m.table.FindIntent(testThread), m.directory.id, func() { m.parent.FillFrozenPermissionsLocked(&out) })
 	return out.Mode &^ syscall.S_IFMT, status
 }
 
@@ -107,7 +107,7 @@ func (m *fakeMount) sendLookup() (reply Reply) {
 func (m *fakeMount) requireEnded(t *testing.T, commitCount int) {
 	t.Helper()
 	require.Nil(t, m.table.FindIntent(testThread))
-	require.False(t, m.table.IsPinned(m.parent))
+	require.False(t, m.table.IsFrozen(m.parent))
 	require.Zero(t, m.file.retainCount)
 	require.Equal(t, commitCount, m.commitCount)
 }
@@ -142,7 +142,7 @@ func TestLostPermissionCancelsWalkingIntent(t *testing.T) {
 	require.Equal(t, statusStale, m.sendUnlink(nil))
 	m.table.runLocked(func() {
 		m.directory.attributes = &pb.Inode{Mode: 0o555}
-		m.parent.FillPinnedPermissionsLocked(&fuse.Attr{})
+		m.parent.FillFrozenPermissionsLocked(&fuse.Attr{})
 	})
 	m.sendCheck()
 	require.Equal(t, fuse.EACCES, m.sendUnlink(nil))

@@ -77,7 +77,7 @@ func (t *Table) commitIntent(pending *Intent) fuse.Status {
 		}
 	})
 	if !canCommit {
-		return t.waitUntilUnpinned(pending.change.Caller.Pid, pending.change.RemovedDirectory, unlockedStallTimeout)
+		return t.waitUntilUnfrozen(pending.change.Caller.Pid, pending.change.RemovedDirectory, unlockedStallTimeout)
 	}
 	nameChanges.WithLabelValues("unlocked").Inc()
 	result, status := pending.change.Commit()

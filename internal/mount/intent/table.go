@@ -15,11 +15,11 @@
 // that took effect. So the commit follows the resolution of every path, the kernel keeps the parents'
 // earlier permissions, the mount removes no parent, and the source of a link is a node of its own.
 //
-// change.go has steps 1 and 3, repetition.go step 2, and pin.go what protects the parents. earlylookup.go moves the
+// change.go has steps 1 and 3, repetition.go step 2, and freeze.go what protects the parents. earlylookup.go moves the
 // barrier of a LOOKUP out of the lock, lockqueue.go the wait for the lock, and renamequeue.go bounds that in an outage.
 //
-// Locks: a pin must change atomically with the attributes that the kernel is given, and an intent with the lookup
-// counts of its nodes. So intents, pins and answers have no mutex of their own: Options.Lock, that of the node table,
+// Locks: a freeze must change atomically with the attributes that the kernel is given, and an intent with the lookup
+// counts of its nodes. So intents, freezes and answers have no mutex of their own: Options.Lock, that of the node table,
 // guards them. Methods named ...Locked require it, and the others take it. It is never held during a commit or a read
 // of /proc. The two queues have their own mutexes, under which no other is taken.
 package intent

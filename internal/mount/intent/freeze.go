@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	pinPollInterval = 2 * time.Millisecond
-	// A wait for a pin ends if its intents have had their results for this long,
+	freezePollInterval = 2 * time.Millisecond
+	// A wait for a freeze ends if its intents have had their results for this long,
 	// because the waiting thread may hold the lock that they need.
 	lockedStallTimeout   = 250 * time.Millisecond
 	unlockedStallTimeout = 10 * time.Second
@@ -33,7 +33,7 @@ type DirectoryNode interface {
 
 // Directory is this package's state of one DirectoryNode.
 //
-// Its pin keeps the kernel from failing a call whose intent has committed. While a directory
+// Its freeze keeps the kernel from failing a call whose intent has committed. While a directory
 // is the parent of an intent, this mount does not remove it, and the kernel keeps its permissions.
 // If they change meanwhile, no intent starts, and other calls wait or are checked by the mount.
 type Directory struct {
@@ -49,54 +49,54 @@ type Directory struct {
 // NewDirectory returns the state of a new node.
 func NewDirectory(n DirectoryNode) *Directory { return &Directory{node: n} }
 
-func (d *Directory) isPinned() bool { return d != nil && len(d.intents) > 0 }
+func (d *Directory) isFrozen() bool { return d != nil && len(d.intents) > 0 }
 
-// IsPinned reports whether d, which may be nil, is the parent of an intent.
-func (t *Table) IsPinned(d *Directory) (isPinned bool) {
+// IsFrozen reports whether d, which may be nil, is the parent of an intent.
+func (t *Table) IsFrozen(d *Directory) (isFrozen bool) {
 	if d != nil {
-		t.runLocked(func() { isPinned = d.isPinned() })
+		t.runLocked(func() { isFrozen = d.isFrozen() })
 	}
-	return isPinned
+	return isFrozen
 }
 
-// GetPinnedPermissionsLocked returns the permissions that the kernel must keep, or nil. d may be nil.
-func (d *Directory) GetPinnedPermissionsLocked() *pb.Inode {
-	if !d.isPinned() {
+// GetFrozenPermissionsLocked returns the permissions that the kernel must keep, or nil. d may be nil.
+func (d *Directory) GetFrozenPermissionsLocked() *pb.Inode {
+	if !d.isFrozen() {
 		return nil
 	}
 	return d.permissions
 }
 
-// FillPinnedPermissionsLocked overwrites the permissions in out, and reports true, if d is pinned. The kernel must then not cache out. d may be nil.
-func (d *Directory) FillPinnedPermissionsLocked(out *fuse.Attr) bool {
-	if !d.isPinned() {
+// FillFrozenPermissionsLocked overwrites the permissions in out, and reports true, if d is frozen. The kernel must then not cache out. d may be nil.
+func (d *Directory) FillFrozenPermissionsLocked(out *fuse.Attr) bool {
+	if !d.isFrozen() {
 		return false
 	}
 	out.Mode, out.Uid, out.Gid = syscall.S_IFDIR|d.permissions.GetMode(), d.permissions.GetUid(), d.permissions.GetGid()
-	if d.hasOutdatedPin() {
+	if d.hasOutdatedFreeze() {
 		d.outdatedTime = time.Now()
 		d.cancelWalkingIntents()
 	}
 	return true
 }
 
-func (t *Table) pinDirectoryLocked(d *Directory, pending *Intent) {
-	if !d.isPinned() {
+func (t *Table) freezeDirectoryLocked(d *Directory, pending *Intent) {
+	if !d.isFrozen() {
 		d.intents, d.permissions = map[*Intent]struct{}{}, d.node.GetAttributes()
 		t.options.Nodes.InvalidateAttributes(d.node.GetID())
 	}
 	d.intents[pending] = struct{}{}
 }
 
-func (d *Directory) hasOutdatedPin() bool {
-	return d.isPinned() && !core.HaveEqualPermissions(d.permissions, d.node.GetAttributes())
+func (d *Directory) hasOutdatedFreeze() bool {
+	return d.isFrozen() && !core.HaveEqualPermissions(d.permissions, d.node.GetAttributes())
 }
 
-// canPin reports whether the kernel will again let credentials change a name in d. child, which may be nil, has that name.
-func (d *Directory) canPin(credentials core.Credentials, child Node) bool {
+// canFreeze reports whether the kernel will again let credentials change a name in d. child, which may be nil, has that name.
+func (d *Directory) canFreeze(credentials core.Credentials, child Node) bool {
 	attributes := d.node.GetAttributes()
 	dependsOnChild := child != nil && attributes.GetMode()&syscall.S_ISVTX != 0 && !credentials.IsOwner(attributes)
-	return d.removalCount == 0 && !d.hasOutdatedPin() && !dependsOnChild && credentials.HasAccess(attributes, unix.W_OK|unix.X_OK)
+	return d.removalCount == 0 && !d.hasOutdatedFreeze() && !dependsOnChild && credentials.HasAccess(attributes, unix.W_OK|unix.X_OK)
 }
 
 func (d *Directory) cancelWalkingIntents() {
@@ -125,14 +125,14 @@ func (d *Directory) countRemoval(difference int) {
 	}
 }
 
-// waitUntilUnpinned waits while d, which may be nil, has intents and admits no new ones.
-func (t *Table) waitUntilUnpinned(thread uint32, d *Directory, stallTimeout time.Duration) fuse.Status {
+// waitUntilUnfrozen waits while d, which may be nil, has intents and admits no new ones.
+func (t *Table) waitUntilUnfrozen(thread uint32, d *Directory, stallTimeout time.Duration) fuse.Status {
 	ctx, cancel := t.options.Callers.WithCaller(thread)
 	defer cancel()
 	for {
 		var mustWait bool
 		t.runLocked(func() {
-			if d.hasOutdatedPin() || d.isPinned() && d.removalCount > 0 {
+			if d.hasOutdatedFreeze() || d.isFrozen() && d.removalCount > 0 {
 				d.cancelWalkingIntents()
 				mustWait = !d.isStalled(stallTimeout)
 			}
@@ -140,27 +140,27 @@ func (t *Table) waitUntilUnpinned(thread uint32, d *Directory, stallTimeout time
 		if !mustWait {
 			return fuse.OK
 		}
-		if core.Sleep(ctx, pinPollInterval) != nil {
+		if core.Sleep(ctx, freezePollInterval) != nil {
 			return fuse.EINTR
 		}
 	}
 }
 
-// AnswerPinnedCheck completes a GETATTR of d that belongs to no intent. A walk
+// AnswerFrozenCheck completes a GETATTR of d that belongs to no intent. A walk
 // need not wait for new permissions if at most it loses write permission: see allowsChange.
-func (t *Table) AnswerPinnedCheck(caller fuse.Caller, d *Directory, fillReplyLocked func()) (status fuse.Status) {
+func (t *Table) AnswerFrozenCheck(caller fuse.Caller, d *Directory, fillReplyLocked func()) (status fuse.Status) {
 	t.options.Lock.Lock()
 	defer t.options.Lock.Unlock()
-	if d.hasOutdatedPin() {
-		pinned, current := d.permissions, d.node.GetAttributes()
+	if d.hasOutdatedFreeze() {
+		frozen, current := d.permissions, d.node.GetAttributes()
 		t.options.Lock.Unlock()
 		credentials := permission.ReadCredentials(caller)
 		switch kind := proc.ReadCallKind(caller.Pid); {
 		case kind == proc.CallStat:
-			status = t.waitUntilUnpinned(caller.Pid, d, unlockedStallTimeout)
-		case kind != proc.CallWalk || !credentials.HasAccess(pinned, unix.R_OK|unix.W_OK|unix.X_OK) || !credentials.HasAccess(current, unix.R_OK|unix.X_OK):
-			status = t.waitUntilUnpinned(caller.Pid, d, lockedStallTimeout)
-			if t.IsPinned(d) && kind == proc.CallWalk && !credentials.HasAccess(current, unix.X_OK) {
+			status = t.waitUntilUnfrozen(caller.Pid, d, unlockedStallTimeout)
+		case kind != proc.CallWalk || !credentials.HasAccess(frozen, unix.R_OK|unix.W_OK|unix.X_OK) || !credentials.HasAccess(current, unix.R_OK|unix.X_OK):
+			status = t.waitUntilUnfrozen(caller.Pid, d, lockedStallTimeout)
+			if t.IsFrozen(d) && kind == proc.CallWalk && !credentials.HasAccess(current, unix.X_OK) {
 				status = fuse.EACCES
 			}
 		}
