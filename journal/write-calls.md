@@ -20,7 +20,7 @@ An unaligned call through the page cache pays twice, because the kernel ends a r
 
 | Change | Why |
 | --- | --- |
-| A write-only open of an empty file gets `FOPEN_DIRECT_IO` | One request per call, and no page or copy. The saved version has another node, so no reader used those pages |
+| A write-only open of an empty file gets `FOPEN_DIRECT_IO`. This was [removed](#removed-direct-writes) later | One request per call, and no page or copy. The saved version has another node, so no reader used those pages |
 | A request's context starts its timer when something first waits on it | 5% of the mount's profile |
 | Chunks use pooled memory, up to the socket | Each was a new, zeroed allocation |
 | Frames can use a sixteenth of the machine's memory, up to 1 GiB, before they spill | Spilling was 17% of a late writer's profile, and began when CPU was scarcest. A file's bytes past 128 MiB spill as before |
@@ -111,3 +111,30 @@ Frames of 250 KB cost a mount 20 to 23 s/GB, against 17 to 20 at 846fced. They c
 A tester, a model, compared about 190 files with a byte array, under random calls of a write-only creator and later descriptors: mappings, `sendfile`, locks, appends, holes and truncation.
 It also killed 12 writers, and saved 197 frames while volumes were paused or killed and a link was cut, 51 of them with the race detector. No read was wrong and no save failed.
 It found that [a large write with `RWF_DSYNC` is saved in parts](bugs/large_synchronous_write_is_saved_in_parts.md). With 100 open frames of 16 MiB, a mount that had 1.9 GB from earlier loads reached 2.7 GB.
+
+## Removed: direct writes
+
+A direct WRITE does not say whether it ends its call, and no request follows the last one. So the mount cannot save a call with `RWF_DSYNC` both whole and before it returns. 648b4266 has the removed code.
+
+| Option | Why it was not chosen |
+| --- | --- |
+| Save in each WRITE | Other mounts see each MiB |
+| Save only in a WRITE that is not full | A call of exactly 1 MiB returns unsaved, and a request of 256 buffers is full at any size |
+| Read the call's length from the caller's memory, and save in the last WRITE | An entry of io_uring can be reused by then, and a bad buffer or `RLIMIT_FSIZE` ends a call early. If the save fails, the kernel returns the length of the earlier WRITEs, which the caller takes as saved |
+| Read and save the whole call in its first WRITE | The same limit for io_uring, whose calls would have to be refused. The file's bytes would come from another process's memory instead of from the kernel |
+| Answer with a short count | That ends the call, but its part is saved and visible |
+
+Through the page cache the kernel sends one FSYNC after the call, and returns its error. The cost, measured as in the table above, with no other difference between the builds:
+
+| | Direct writes | The page cache |
+| --- | --- | --- |
+| Calls of 4 KiB, MB/s: the median of nine files; their range | 51; 32 to 58 | 38; 34 to 51 |
+| Of 14.7 KB | 117; 84 to 160 | 76; 55 to 86 |
+| Of 1 MiB | 707; 315 to 840 | 607; 510 to 741 |
+| OpenEXR's calls, MB/s | 669; 1,303; 1,105 | 1,071; 1,050; 1,120 |
+| CPU s/GB of mounts | 9.0; 6.1; 6.7 | 7.6; 7.4; 7.2 |
+| Of the writing program | 1.6; 1.4; 1.5 | 2.6; 2.6; 2.5 |
+| Of volumes | 30.7; 11.9; 13.3 | 12.5; 12.2; 11.7 |
+
+The first run with direct writes is an outlier, also at the volumes. Without it, a render machine pays about 10 CPU s/GB instead of 7.8.
+The gain can return with a kernel that syncs after a direct write. Storing the last page of an unaligned write in the kernel's cache might avoid the second request, and was not tried.

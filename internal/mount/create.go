@@ -81,7 +81,6 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (in
 	handle.writer = writer
 	handle.setCheckedInodeLocked(uint64(n.inode))
 	fs.attachHandleLocked(handle, n.open)
-	fs.selectDirectWritesLocked(handle, input.Flags)
 	n.lookupCount++ // That of the reply. Other threads can find the node before it.
 	return intent.Result{
 		FillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {

@@ -54,7 +54,6 @@ type openFile struct {
 	// failure is why the draft was abandoned. Every later close fails with it.
 	failure         error
 	shrinkingThread uint32 // See shrinkKernelFile.
-	hadDirectWriter bool
 }
 
 // fileHandle is one open file description.
@@ -76,8 +75,6 @@ type fileHandle struct {
 	tasks        []*task.Task // Those of opener.
 	openerThread uint32       // Set only for readers.
 
-	// writesDirectly is constant after the open. See selectDirectWritesLocked.
-	writesDirectly bool
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
 	failedAppendCount atomic.Uint64
 	// isClosed means that a FLUSH found no other descriptor. RELEASE normally follows.
@@ -250,11 +247,10 @@ func (fs *fileSystem) listDraftsLocked(n *node) (drafts []*openFile) {
 	return drafts
 }
 
+// fillOpenReply gives no writer FOPEN_DIRECT_IO: with a direct appender, readers of the node's page cache can get zeros.
+// The kernel also sends no FSYNC after a direct write with RWF_DSYNC. See journal/write-calls.md.
 func fillOpenReply(out *fuse.OpenOut, handle *fileHandle) {
 	out.Fh, out.OpenFlags = handle.id, fuse.FOPEN_KEEP_CACHE
-	if handle.writesDirectly {
-		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
-	}
 }
 
 // checkWriter refuses a write open whose closes the mount could not interpret.
@@ -290,7 +286,6 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	}
 	fs.abandonDraft(handle, fs.mirrorOpen(handle))
 	fs.denials.RecordOpen(input.Pid, input.Flags, n.id, "")
-	fs.runLocked(func() { fs.selectDirectWritesLocked(handle, input.Flags) })
 	fillOpenReply(out, handle)
 	fs.selectDirectReads(out, handle)
 	fs.startTrackingReads(n)

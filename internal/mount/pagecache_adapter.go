@@ -59,7 +59,7 @@ func (h pageHandles) ListMovedReaders() (threads []uint32) {
 	fs, n := h.fs, h.node
 	var readers []*fileHandle
 	fs.runLocked(func() {
-		if n.open != nil && (n.open.hadDirectWriter || n.open.file.GetMoveCount() != n.open.droppedMoveCount.Load()) {
+		if n.open != nil && n.open.file.GetMoveCount() != n.open.droppedMoveCount.Load() {
 			readers = slices.DeleteFunc(slices.Collect(maps.Keys(n.open.handles)), func(handle *fileHandle) bool { return !handle.canRead() })
 		}
 	})

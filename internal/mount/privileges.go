@@ -25,7 +25,6 @@ func (fs *fileSystem) removePrivileges(caller fuse.Caller, n *node) error {
 	if fs.runLocked(func() { mode = n.getAttributes().GetMode() }); mode&(syscall.S_ISUID|syscall.S_ISGID) == 0 {
 		return nil
 	}
-	defer fs.invalidateAttributes(n) // After a direct write, the kernel keeps the mode.
 	err := fs.applyAttributeChange(fs.ctx, caller, n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return fs.newPrivilegeRemoval(caller, inode), nil })
 	if core.GetKind(err) == core.KindNotPermitted { // Another client has changed the mode. The commit clears the present bits.
 		return nil

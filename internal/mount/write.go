@@ -31,8 +31,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	var err error
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
 		err = fs.writeMappedPages(handle, data, int64(input.Offset))
-	} else if err = fs.writeForCaller(handle, input, data); err == nil {
-		return uint32(len(data)), fs.syncDirectWrite(handle, input)
+	} else {
+		err = fs.writeForCaller(handle, input, data)
 	}
 	return uint32(len(data)), fs.reportError(input.Pid, "save", handle.open.node, err)
 }
@@ -59,12 +59,9 @@ func (fs *fileSystem) writeForCaller(handle *fileHandle, input *fuse.WriteIn, da
 			return err
 		}
 	}
-	if err := fs.removeCapabilities(input.Caller, handle); err != nil {
-		return err
-	}
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
-	defer fs.getPages(open.node).FinishWrite(content.Range{Start: offset, End: offset + int64(len(data))}, handle.writesDirectly)
+	defer fs.getPages(open.node).FinishWrite(content.Range{Start: offset, End: offset + int64(len(data))})
 	if input.Flags&syscall.O_APPEND == 0 && fs.isInReplacement(open) { // Most writes need not read /proc.
 		if err := fs.overwriteData(ctx, handle, input, data, open.file.WriteInReplacement); !errors.Is(err, fsclient.ErrNotInReplacement) {
 			return err
@@ -89,7 +86,7 @@ func (fs *fileSystem) isInReplacement(open *openFile) bool {
 func (fs *fileSystem) overwriteData(ctx context.Context, handle *fileHandle, input *fuse.WriteIn, data []byte, writeAt func(context.Context, []byte, int64) error) error {
 	open, offset := handle.open, int64(input.Offset)
 	fs.prepareLiveWrite(open)
-	fs.getPages(open.node).StartWrite(&open.sizeMutex, offset, data, handle.writesDirectly)
+	fs.getPages(open.node).StartWrite(&open.sizeMutex, offset, data)
 	return fs.changeDrafts(handle, input.Pid, content.Change{Offset: offset, Data: data}, func() error { return writeAt(ctx, data, offset) })
 }
 

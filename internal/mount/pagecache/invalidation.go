@@ -24,11 +24,8 @@ type invalidationState struct {
 	// read has the READs while either is set, and earlierRead those whose pages an active invalidation will drop.
 	read, earlierRead content.RangeSet
 	// writeOffset and writeData are those of the WRITE in progress, unless it appends.
-	writeOffset   int64
-	writeData     []byte
-	isWriteDirect bool
-	// cached encloses the pages that the kernel may have, which a direct write does not update.
-	cached content.Range
+	writeOffset int64
+	writeData   []byte
 }
 
 func (s *invalidationState) startInvalidation() {
@@ -61,10 +58,10 @@ func (s *invalidationState) isActive() bool {
 }
 
 // startWrite precedes the application of a WRITE. data must stay valid until finishWrite.
-func (s *invalidationState) startWrite(offset int64, data []byte, isDirect bool) {
+func (s *invalidationState) startWrite(offset int64, data []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.writeOffset, s.writeData, s.isWriteDirect = offset, data, isDirect
+	s.writeOffset, s.writeData = offset, data
 }
 
 // addMissingBytes copies the WRITE in progress into those of pages that may lack it.
@@ -76,38 +73,13 @@ func (s *invalidationState) addMissingBytes(offset int64, pages []byte) {
 	if overlap.Start >= overlap.End {
 		return
 	}
-	missingRanges := content.RangeSet{overlap}
-	if !s.isWriteDirect {
-		missingRanges = slices.Concat(s.read.Intersect(overlap), s.earlierRead.Intersect(overlap))
-	}
-	for _, missing := range missingRanges {
+	for _, missing := range slices.Concat(s.read.Intersect(overlap), s.earlierRead.Intersect(overlap)) {
 		copy(pages[missing.Start-offset:missing.End-offset], s.writeData[missing.Start-s.writeOffset:])
 	}
 }
 
-func (s *invalidationState) recordCached(added content.Range) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.cached.End > 0 {
-		added = content.Range{Start: min(added.Start, s.cached.Start), End: max(added.End, s.cached.End)}
-	}
-	s.cached = added
-}
-
-// clearCachedIfOverlapping reports whether the kernel may have a page of written. The caller must then drop all pages.
-func (s *invalidationState) clearCachedIfOverlapping(written content.Range) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isOverlapping := written.Start < s.cached.End && s.cached.Start < written.End
-	if isOverlapping {
-		s.cached = content.Range{}
-	}
-	return isOverlapping
-}
-
 // recordRead precedes a READ that fills the page cache.
 func (s *invalidationState) recordRead(read content.Range) {
-	s.recordCached(read)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.mayOverlapWrite || s.hadDirectReader {

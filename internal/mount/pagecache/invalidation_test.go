@@ -15,7 +15,7 @@ func TestWritebackOfRereadPageHasTheWriteInProgress(t *testing.T) {
 		state.addMissingBytes(4, pages)
 		return string(pages)
 	}
-	state.startWrite(6, []byte("abcd"), false)
+	state.startWrite(6, []byte("abcd"))
 	require.Equal(t, "........", writeBack(), "no page was dropped")
 	state.startInvalidation()
 	state.finishInvalidation()

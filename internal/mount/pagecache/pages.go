@@ -2,7 +2,6 @@
 //
 // Invariants:
 //   - A page that the kernel reads again during a write(2) never hides that write, or undoes it by its writeback.
-//   - When a direct write(2) returns, the kernel has no page without its bytes.
 //   - A reader never gets the zeros that pad the last page as data, while the file grows or is truncated.
 //   - After WriteDirty or EvictDirty, the mount has every earlier store to a shared mapping.
 //
@@ -46,7 +45,7 @@ type Accessor interface {
 type Handles interface {
 	// FindMappableDraft returns the mutex of the node's draft if a handle can be mapped for writing, or else nil.
 	FindMappableDraft() *SizeMutex
-	// ListMovedReaders returns the threads that may splice from the node, if it has pages of a version that it has left, or a direct writer.
+	// ListMovedReaders returns the threads that may splice from the node, if it has pages of a version that it has left.
 	ListMovedReaders() []uint32
 	// MayHaveWriteLease reports whether an open could break a lease of F_SETLEASE.
 	MayHaveWriteLease() bool
@@ -79,21 +78,15 @@ func (p *Pages) RecordTailRead(thread uint32) { p.tailReaders.recordRead(thread)
 func (p *Pages) RecordDirectReader() { p.invalidation.recordDirectReader() }
 
 // StartWrite precedes the application of a WRITE that is no append. data must stay valid until FinishWrite.
-func (p *Pages) StartWrite(draft *SizeMutex, offset int64, data []byte, isDirect bool) {
+func (p *Pages) StartWrite(draft *SizeMutex, offset int64, data []byte) {
 	draft.Lock() // A writeback that has not seen data must precede it.
 	defer draft.Unlock()
-	p.invalidation.startWrite(offset, data, isDirect)
+	p.invalidation.startWrite(offset, data)
 }
 
 // FinishWrite precedes the reply to the WRITE of written. It drops the pages that lack it.
-// isDirect means that its handle has FOPEN_DIRECT_IO, so the kernel has updated no page and holds none locked.
-func (p *Pages) FinishWrite(written content.Range, isDirect bool) {
-	if !isDirect {
-		p.invalidation.recordCached(written)
-	}
-	if isDirect && p.invalidation.clearCachedIfOverlapping(written) {
-		p.Invalidate()
-	} else if p.invalidation.mayLackWrite(written) {
+func (p *Pages) FinishWrite(written content.Range) {
+	if p.invalidation.mayLackWrite(written) {
 		p.InvalidateDuringWrite(func() {})
 	}
 	if p.invalidation.isActive() { // The reply may raise the size.

@@ -56,14 +56,14 @@ func TestWriteDropsOnlyPagesThatWereReadAgain(t *testing.T) {
 		pages, kernel := newTestPages(t)
 		written := content.Range{Start: 4, End: 6}
 		pages.RecordRead(content.Range{End: 8})
-		pages.FinishWrite(written, false)
+		pages.FinishWrite(written)
 		require.Zero(t, kernel.dropCount.Load())
 
 		pages.Invalidate()
 		pages.RecordRead(content.Range{End: 8})
 		kernel.pageLock = make(chan struct{})
 		startTime := time.Now()
-		pages.FinishWrite(written, false)
+		pages.FinishWrite(written)
 		require.Equal(t, LockedPageTimeout, time.Since(startTime), "the reply must not wait for a page of its own WRITE")
 		close(kernel.pageLock)
 		synctest.Wait()

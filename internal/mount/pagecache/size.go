@@ -2,12 +2,9 @@ package pagecache
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tallowmere/shotfs/internal/fsclient/content"
 )
 
 // growTimeout bounds the read of the last byte by Grow.
@@ -25,7 +22,6 @@ func (p *Pages) Grow(ctx context.Context, file Content, size int64) {
 	lastByte := make([]byte, 1)
 	if count, _ := file.ReadAt(ctx, lastByte, size-1); count == len(lastByte) {
 		p.notifier.InodeNotifyStoreCache(p.nodeID, size-1, lastByte)
-		p.invalidation.recordCached(content.Range{Start: size - 1, End: size + int64(os.Getpagesize())})
 	}
 }
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One call of pwritev2 with RWF_DSYNC, on a write-only descriptor of an empty file, is saved after each MiB."""
+"""One call of pwritev2 with RWF_DSYNC, on a write-only descriptor of an empty file, was saved after each MiB."""
 from cluster import *
 import concurrent.futures
 

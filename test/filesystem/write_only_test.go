@@ -11,12 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The first handle of each file here is write-only, so its writes bypass the page cache.
-func TestDirectWrites(t *testing.T) {
-	runInParallel(t, testLaterHandlesShareDirectWrites, testReadersOfDirectWritesGetNoZeros, testSynchronousDirectWriteIsSaved, testDirectWriteRemovesCapabilities)
+// The first handle of each file here is write-only, as that of a frame is.
+func TestWriteOnlyHandles(t *testing.T) {
+	runInParallel(t, testLaterHandlesShareWrites, testReadersOfWritesGetNoZeros, testSynchronousWriteIsSaved, testWriteRemovesCapabilities)
 }
 
-func testLaterHandlesShareDirectWrites(t *testing.T, w workspace) {
+func testLaterHandlesShareWrites(t *testing.T, w workspace) {
 	writer := w.a.openFile(t, "f", os.O_WRONLY|os.O_CREATE)
 	expected := bytes.Repeat([]byte("."), 3*os.Getpagesize())
 	writeString(t, writer, string(expected))
@@ -38,7 +38,7 @@ func testLaterHandlesShareDirectWrites(t *testing.T, w workspace) {
 	w.b.requireContent(t, "f", string(expected))
 }
 
-func testReadersOfDirectWritesGetNoZeros(t *testing.T, w workspace) {
+func testReadersOfWritesGetNoZeros(t *testing.T, w workspace) {
 	writer, reader := w.a.openFile(t, "f", os.O_WRONLY|os.O_CREATE), w.a.openFile(t, "f", os.O_RDWR)
 	pipeReader, pipeWriter, err := os.Pipe()
 	require.NoError(t, err)
@@ -68,14 +68,14 @@ func testReadersOfDirectWritesGetNoZeros(t *testing.T, w workspace) {
 	}
 }
 
-func testSynchronousDirectWriteIsSaved(t *testing.T, w workspace) {
+func testSynchronousWriteIsSaved(t *testing.T, w workspace) {
 	writer := w.a.openFile(t, "f", os.O_WRONLY|os.O_CREATE)
 	_, err := unix.Pwritev2(int(writer.Fd()), [][]byte{[]byte("saved")}, 0, unix.RWF_DSYNC)
 	require.NoError(t, err)
 	w.b.requireContent(t, "f", "saved")
 }
 
-func testDirectWriteRemovesCapabilities(t *testing.T, w workspace) {
+func testWriteRemovesCapabilities(t *testing.T, w workspace) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can set a file's capabilities")
 	}
