@@ -36,7 +36,7 @@ type File struct {
 	failedAppends failedAppendList
 	truncation    truncationState
 	observedInode atomic.Pointer[pb.Inode] // See observeAttributes.
-	moveCount     atomic.Uint64
+	rebaseCount   atomic.Uint64
 	grantSequence atomic.Uint64 // Orders the files by their latest exclusive lock. Zero before the first.
 	retainedPins  sync.Map      // The IDs of the chunks that only each *metaclient.Pin protects, or nil. See retainPin.
 	savedCount    atomic.Uint64
@@ -59,7 +59,7 @@ type File struct {
 	backlogAttributes *pb.AttributeChange
 
 	content *content.Buffer
-	stale   *staleContent // Nil except between a move and FinishMove.
+	stale   *staleContent // Nil except between a rebase and FinishRebase.
 	live    liveState
 	link    Link
 	inode   *pb.Inode // The attributes as this client shows them; no version.

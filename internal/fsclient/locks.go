@@ -44,10 +44,10 @@ func (f *File) HasExclusiveLock(holder uint64, isFlock bool, byteRange content.R
 
 // SetLock takes or releases a lock at the file's owner. A conflict gives core.KindWouldBlock.
 //
-// Taking a lock moves the file to the current version, by the rules of selectMoveRule.
-// hasMoved reports a change of content, and the caller must then call FinishMove.
+// Taking a lock rebases the file onto the current version, by the rules of selectRebaseRule.
+// hasRebased reports a change of content, and the caller must then call FinishRebase.
 // Releasing an exclusive lock first commits the file's drafts.
-func (f *File) SetLock(ctx context.Context, lock *pb.Lock) (hasMoved bool, err error) {
+func (f *File) SetLock(ctx context.Context, lock *pb.Lock) (hasRebased bool, err error) {
 	return f.SetLockWithDrafts(ctx, lock, func() ([]*File, error) {
 		return sortFiles(append([]*File{f}, f.client.drafts.findByInode(f.GetEntry().ID())...)), nil
 	}, func() {}, func() bool { return true })
@@ -57,9 +57,9 @@ func (f *File) SetLock(ctx context.Context, lock *pb.Lock) (hasMoved bool, err e
 type DraftSelector func() ([]*File, error)
 
 // SetLockWithDrafts is SetLock for a client with several users. The end of an exclusive lock commits only the
-// result of selectDrafts. beforeDrop runs, with f locked, before a move drops uncommitted changes or undoes Abandon.
+// result of selectDrafts. beforeDrop runs, with f locked, before a rebase drops uncommitted changes or undoes Abandon.
 // isSoleAuthor reports, with f locked, whether the user that requests lock has made all uncommitted overwrites.
-func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector, beforeDrop func(), isSoleAuthor func() bool) (hasMoved bool, err error) {
+func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector, beforeDrop func(), isSoleAuthor func() bool) (hasRebased bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
 		return false, f.releaseLock(context.WithoutCancel(ctx), lock, selectDrafts)
 	}
@@ -79,11 +79,11 @@ func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDraft
 	if !f.state.Load().isNamed {
 		return false, nil
 	}
-	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx), lock, beforeDrop, isSoleAuthor)
+	hasRebased, err = f.rebaseOntoCurrentVersion(context.WithoutCancel(ctx), lock, beforeDrop, isSoleAuthor)
 	if err != nil {
 		f.RevertLock(ctx, lock)
 	}
-	return hasMoved, err
+	return hasRebased, err
 }
 
 // RevertLock releases what the holder's latest SetLock, whose argument was lock, added to its locks.

@@ -37,7 +37,7 @@ func incrementUnderLock(ctx context.Context, file *File) error {
 }
 
 // Each client starts from its own uncommitted file, so the count is right only if
-// a lock joins the existing file and moves to its version, and an unlock commits.
+// a lock joins the existing file and is rebased onto its version, and an unlock commits.
 func TestLockedIncrementsAreNotLost(t *testing.T) {
 	const incrementCount = 10
 	f := newFixture(t)
@@ -58,14 +58,14 @@ func TestLockedIncrementsAreNotLost(t *testing.T) {
 	f.writer.requireContent("counter", binary.BigEndian.AppendUint64(nil, uint64(len(files)*incrementCount)))
 }
 
-func TestLockMovesAReadDescriptorAndExcludesWriters(t *testing.T) {
+func TestLockRebasesAReadDescriptorAndExcludesWriters(t *testing.T) {
 	f := newFixture(t)
 	f.writer.writeFile("database", []byte("old"))
 	reader := f.remote.openFile("database", OpenOptions{})
 	f.writer.writeFile("database", []byte("newer"))
-	hasMoved, err := reader.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_SHARED))
+	hasRebased, err := reader.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_SHARED))
 	require.NoError(t, err)
-	require.True(t, hasMoved)
+	require.True(t, hasRebased)
 	require.Equal(t, "newer", string(readAll(t, reader)))
 
 	writer, exclusive := f.writer.openFile("database", OpenOptions{Write: true}), newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE)

@@ -78,7 +78,7 @@ func (f *File) MirrorChange(ctx context.Context, change content.Change) error {
 }
 
 // ShowChange applies a change that only another draft commits. It does nothing, and reports false, if f has uncommitted content.
-// f may be read-only. Its content is then that of no version, so its next lock moves it.
+// f may be read-only. Its content is then that of no version, so its next lock rebases it.
 func (f *File) ShowChange(ctx context.Context, change content.Change) (isShown bool, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

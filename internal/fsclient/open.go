@@ -25,8 +25,8 @@ type OpenOptions struct {
 	UID uint32
 	// Writer, unless nil, is checked against the file that a commit changes, unless RecordWriter names that commit's users.
 	Writer *pb.Writer
-	// CheckMove, unless nil, may forbid file to take the content of inode, which a commit may have put in place of the opened one.
-	CheckMove func(file *File, inode *pb.Inode) error
+	// CheckRebase, unless nil, may forbid file to take the content of inode, which a commit may have put in place of the opened one.
+	CheckRebase func(file *File, inode *pb.Inode) error
 	// Path, if set, is the file's only path as of a barrier or delegation just before the call.
 	// It spares a barrier to a commit that follows at once.
 	Path string

@@ -73,10 +73,10 @@ func (f *File) HasVersion(versionID uint64) bool {
 	return state.contentVersionID == versionID && !state.replacesContent
 }
 
-// MoveIfUnchanged moves f to the current version as a lock does, unless it has uncommitted content or was
+// RebaseIfUnchanged rebases f onto the current version as a lock does, unless it has uncommitted content or was
 // opened to replace the file: two overwrites must not mix. Under an exclusive lock, content that another draft has truncated
-// does not count. If it reports true, the caller must call FinishMove.
-func (f *File) MoveIfUnchanged(ctx context.Context) (hasMoved bool, err error) {
+// does not count. If it reports true, the caller must call FinishRebase.
+func (f *File) RebaseIfUnchanged(ctx context.Context) (hasRebased bool, err error) {
 	isCanceled := func() bool {
 		return f.truncation.isTruncated() && f.client.locks.GetExclusiveLocks(f.state.Load().entry.ID()).Lease != nil
 	}
@@ -99,7 +99,7 @@ func (f *File) MoveIfUnchanged(ctx context.Context) (hasMoved bool, err error) {
 	if err != nil || current.Inode.GetVersion().GetId() == f.contentVersionID {
 		return false, err
 	}
-	err = f.moveContent(ctx, current, moveAfterCommit, &pb.Lock{Flock: true}, nil)
+	err = f.rebaseContent(ctx, current, rebaseAfterCommit, &pb.Lock{Flock: true}, nil)
 	return err == nil, err
 }
 

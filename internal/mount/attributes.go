@@ -118,7 +118,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		fs.countPermissionCheckLocked(input.Pid, n)
 		out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr))
 	})
-	fs.dropMovedPages(n.id)
+	fs.dropRebasedPages(n.id)
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 { // The GETATTR of a read names its handle, and that of a stat does not.
 		fs.getPages(n).RecordTailRead(input.Pid)
 	}
@@ -145,7 +145,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 		if input.Valid&fuse.FATTR_MTIME != 0 { // An earlier store would otherwise set the time again.
 			fs.getPages(n).EvictDirty()
 		}
-		defer fs.dropMovedPages(n.id)
+		defer fs.dropRebasedPages(n.id)
 		if status = change(); status.Ok() {
 			fs.notifyFileWatches(n, syscall.IN_ATTRIB)
 		}

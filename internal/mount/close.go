@@ -55,7 +55,7 @@ func (fs *fileSystem) closeDraft(handle *fileHandle, thread uint32) fuse.Status 
 	}
 	switch decision.Action {
 	case lastclose.ActionDefer:
-		fs.moveRangeHolders(handle) // Another handle may have saved its changes.
+		fs.rebaseRangeHolders(handle) // Another handle may have saved its changes.
 		return fuse.OK
 	case lastclose.ActionFail:
 		return fs.reportError(thread, "save", handle.open.node, errInspectionTimeout)
@@ -150,9 +150,9 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 				err = fs.saveMirrors(ctx, open)
 			}
 			if err == nil && wasDirty && handle.isTruncating {
-				fs.moveOlderDrafts(handle)
+				fs.rebaseOlderDrafts(handle)
 			}
-			fs.moveRangeHolders(handle)
+			fs.rebaseRangeHolders(handle)
 			if wasDirty {
 				fs.notifyFileWatches(open.node, syscall.IN_MODIFY)
 			}

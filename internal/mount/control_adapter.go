@@ -48,8 +48,8 @@ func (d controlDirectory) FindSubdirectory(name string) control.Directory {
 
 func (d controlDirectory) ExpireAttributes() { d.fs.runLocked(d.node.expireAttributes) }
 
-func (d controlDirectory) MoveDrafts(inode core.InodeID, link *fsclient.Link) {
-	d.fs.moveDraftsAfterCommand(d.node, inode, link)
+func (d controlDirectory) RebaseDrafts(inode core.InodeID, link *fsclient.Link) {
+	d.fs.rebaseDraftsAfterCommand(d.node, inode, link)
 }
 
 // controlMount implements control.Mount.

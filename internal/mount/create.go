@@ -54,13 +54,13 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (in
 	defer cancel()
 	writer := fs.describeWriter(input.Caller, input.Flags)
 	file, err := fs.client.Create(ctx, request.getLink(), attributes, fsclient.OpenOptions{
-		Write:     true,
-		Truncate:  input.Flags&syscall.O_TRUNC != 0,
-		Exclusive: input.Flags&syscall.O_EXCL != 0,
-		Path:      path,
-		UID:       input.Uid,
-		Writer:    writer,
-		CheckMove: fs.checkReaders,
+		Write:       true,
+		Truncate:    input.Flags&syscall.O_TRUNC != 0,
+		Exclusive:   input.Flags&syscall.O_EXCL != 0,
+		Path:        path,
+		UID:         input.Uid,
+		Writer:      writer,
+		CheckRebase: fs.checkReaders,
 
 		NeedsContent: input.Flags&syscall.O_TRUNC == 0 && input.Flags&(syscall.O_ACCMODE|syscall.O_APPEND) != syscall.O_WRONLY|syscall.O_APPEND,
 	})

@@ -91,7 +91,7 @@ func (fs *fileSystem) answerEventRequest(n *node, input *fuse.SetAttrIn, out *fu
 	isSelfAccess := fs.accessor.IsMarked(input.Pid)
 	if isSelfAccess {
 		fs.runLocked(func() { fs.fillAttributesLocked(n, &out.Attr) })
-		fs.dropMovedPages(n.id)
+		fs.dropRebasedPages(n.id)
 	}
 	return isSelfAccess
 }

@@ -18,7 +18,7 @@ var (
 	errUnreportedDrop = errors.Join(errChangesDropped)
 )
 
-// failAuthors precedes a move that drops the unsaved changes of open. An abandoned draft is in use again after it.
+// failAuthors precedes a rebase that drops the unsaved changes of open. An abandoned draft is in use again after it.
 func (fs *fileSystem) failAuthors(open *openFile) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()

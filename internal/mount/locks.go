@@ -150,9 +150,9 @@ func (fs *fileSystem) listClosedLockers(thread uint32, handle *fileHandle, holde
 }
 
 // setLock takes, changes or releases a lock without waiting. The client commits
-// before it unlocks, and moves the file to the current version after it locks.
+// before it unlocks, and rebases the file onto the current version after it locks.
 func (fs *fileSystem) setLock(ctx context.Context, handle *fileHandle, lock *pb.Lock) error {
-	if err := fs.setLockAndMove(ctx, handle, lock); err != nil || lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
+	if err := fs.setLockAndRebase(ctx, handle, lock); err != nil || lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
 		return err
 	}
 	err := fs.mirrorLock(handle, lock)
@@ -164,8 +164,8 @@ func (fs *fileSystem) setLock(ctx context.Context, handle *fileHandle, lock *pb.
 	return err
 }
 
-// setLockAndMove is the part of setLock that changes only the node of handle.
-func (fs *fileSystem) setLockAndMove(ctx context.Context, handle *fileHandle, lock *pb.Lock) error {
+// setLockAndRebase is the part of setLock that changes only the node of handle.
+func (fs *fileSystem) setLockAndRebase(ctx context.Context, handle *fileHandle, lock *pb.Lock) error {
 	open, holder := handle.open, getLockHolder(lock)
 	open.lockMutex.Lock()
 	defer open.lockMutex.Unlock()
@@ -175,7 +175,7 @@ func (fs *fileSystem) setLockAndMove(ctx context.Context, handle *fileHandle, lo
 	}
 	fs.getPages(open.node).WriteDirty()
 	previous := contentFile.GetEntry().Inode.GetVersion()
-	moved, err := lockFile.SetLockWithDrafts(ctx, lock, fs.newDraftSelector(open, holder), func() { fs.failAuthors(open) }, func() (isSoleAuthor bool) {
+	rebased, err := lockFile.SetLockWithDrafts(ctx, lock, fs.newDraftSelector(open, holder), func() { fs.failAuthors(open) }, func() (isSoleAuthor bool) {
 		fs.runLocked(func() {
 			isSoleAuthor = handle.hasUnsavedOverwrite() && open.countHandles((*fileHandle).hasUnsavedOverwrite) == 1
 		})
@@ -192,7 +192,7 @@ func (fs *fileSystem) setLockAndMove(ctx context.Context, handle *fileHandle, lo
 	}
 	fs.runLocked(open.node.expireAttributes) // The previous holder may have unlinked the file, or changed its mode.
 	fs.invalidateAttributes(open.node)
-	err = errors.Join(fs.finishMove(open, contentFile, lockFile, previous, moved), fs.moveDatabaseReaders(handle, lock.GetPid()))
+	err = errors.Join(fs.finishRebase(open, contentFile, lockFile, previous, rebased), fs.rebaseDatabaseReaders(handle, lock.GetPid()))
 	if err == nil {
 		err = fs.clearFailure(handle)
 	}

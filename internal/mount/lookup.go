@@ -36,7 +36,7 @@ func (fs *fileSystem) newEntryRequest(header *fuse.InHeader, name string, out *f
 func (r entryRequest) getLink() fsclient.Link { return r.parent.getChildLink(r.name) }
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	defer func() { fs.dropMovedPages(out.NodeId) }()
+	defer func() { fs.dropRebasedPages(out.NodeId) }()
 	if fs.lookUpHiddenName(name, out) {
 		return fuse.OK
 	}

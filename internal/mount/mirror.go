@@ -255,9 +255,9 @@ func (fs *fileSystem) abandonMirrors(open *openFile, cause error) {
 	}
 }
 
-// dropShownChanges moves the draft of writer, which only shows the changes of a discarded mirror, to the current version. If that fails, it abandons the draft.
+// dropShownChanges rebases the draft of writer, which only shows the changes of a discarded mirror, onto the current version. If that fails, it abandons the draft.
 func (fs *fileSystem) dropShownChanges(writer *fileHandle) {
 	pagecache.RunWithTimeout(olderDraftTimeout, func() {
-		fs.abandonDraft(writer, fs.moveOpenFiles((*fsclient.File).MoveUnderLock, func(handle *fileHandle) bool { return handle.open == writer.open }))
+		fs.abandonDraft(writer, fs.rebaseOpenFiles((*fsclient.File).RebaseUnderLock, func(handle *fileHandle) bool { return handle.open == writer.open }))
 	})
 }

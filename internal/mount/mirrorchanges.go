@@ -62,7 +62,7 @@ func (fs *fileSystem) changeDrafts(handle *fileHandle, thread uint32, change con
 }
 
 // startAppend counts an append to open, and reports whether it must skip mirrors because one has an append in progress.
-// Each would wait for the other's locked page. The members then differ until their next move, so they save only the bytes that were written.
+// Each would wait for the other's locked page. The members then differ until their next rebase, so they save only the bytes that were written.
 func (fs *fileSystem) startAppend(open *openFile, mirrors []*openFile) (skipsMirrors bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()

@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// A draft joins its holder's mirrors at the lock or at its open, whichever is later, because a READ or WRITE cannot move a node.
+// A draft joins its holder's mirrors at the lock or at its open, whichever is later, because a READ or WRITE cannot rebase a node.
 
 // isFixed reports whether a lock through another open must not replace the content of o. It may have
 // a reader that keeps its version, or overwrites of a process other than holders, which must not mix with another version.
@@ -79,7 +79,7 @@ func (o *openFile) willEqual(other *openFile) bool {
 	return o.file.HasSameBase(other.file) || o.file.HasUncommittedTruncation() || other.file.HasUncommittedTruncation()
 }
 
-// mirrorLock follows the grant of lock, which has moved the file of locker to the current version. It gives that version, and the unsaved
+// mirrorLock follows the grant of lock, which has rebased the file of locker onto the current version. It gives that version, and the unsaved
 // changes of each, to its mirrors. For an exclusive lock those include the drafts that the holder has open.
 func (fs *fileSystem) mirrorLock(locker *fileHandle, lock *pb.Lock) error {
 	open := locker.open
@@ -97,19 +97,19 @@ func (fs *fileSystem) mirrorLock(locker *fileHandle, lock *pb.Lock) error {
 	if fs.runLocked(func() { isDraft = open.isDraft }); len(drafts) == 0 || !isDraft && fs.hasLastingReader(open) {
 		return nil
 	}
-	var moved []*openFile
+	var rebased []*openFile
 	for _, draft := range drafts {
 		if fs.getPages(draft.node).WriteDirty(); draft.file.GetChangeState() == fsclient.Appended {
 			if err := draft.file.SyncUnlessCutOff(fs.ctx); err != nil {
 				return err
 			}
-			moved = append(moved, open)
+			rebased = append(rebased, open)
 		}
 		if draft.file.GetEntry().Committed != nil && !fs.isFixed(draft, holders) {
-			moved = append(moved, draft)
+			rebased = append(rebased, draft)
 		}
 	}
-	if err := fs.moveOpenFiles((*fsclient.File).MoveUnderLock, func(handle *fileHandle) bool { return slices.Contains(moved, handle.open) }); err != nil {
+	if err := fs.rebaseOpenFiles((*fsclient.File).RebaseUnderLock, func(handle *fileHandle) bool { return slices.Contains(rebased, handle.open) }); err != nil {
 		return err
 	}
 	fs.runLocked(func() {
@@ -122,7 +122,7 @@ func (fs *fileSystem) mirrorLock(locker *fileHandle, lock *pb.Lock) error {
 	return fs.replayChanges(open)
 }
 
-// listMirrorCandidates returns the drafts that mirror open, and the others that may after lock. A draft whose save has failed cannot move, so it leaves the group.
+// listMirrorCandidates returns the drafts that mirror open, and the others that may after lock. A draft whose save has failed cannot be rebased, so it leaves the group.
 func (fs *fileSystem) listMirrorCandidates(open *openFile, lock *pb.Lock) (mirrors, candidates []*openFile) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()

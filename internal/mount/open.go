@@ -34,12 +34,12 @@ const releaseTimeout = time.Second
 // openFile is the client's file behind a node. All handles of the node share it,
 // as they share the page cache: the kernel writes dirty pages through any of them.
 type openFile struct {
-	node             *node
-	sizeMutex        pagecache.SizeMutex
-	isWritten        atomic.Bool   // A request other than the open has changed the content.
-	droppedMoveCount atomic.Uint64 // The GetMoveCount of file whose earlier pages the kernel has dropped.
-	liveCheck        sync.Once     // See prepareLiveWrite.
-	lockMutex        sync.Mutex    // Serializes lock requests with the moves that they cause.
+	node               *node
+	sizeMutex          pagecache.SizeMutex
+	isWritten          atomic.Bool   // A request other than the open has changed the content.
+	droppedRebaseCount atomic.Uint64 // The GetRebaseCount of file whose earlier pages the kernel has dropped.
+	liveCheck          sync.Once     // See prepareLiveWrite.
+	lockMutex          sync.Mutex    // Serializes lock requests with the rebases that they cause.
 
 	file           *fsclient.File   // Constant while isDraft is set.
 	lockFile       *fsclient.File   // Holds the locks. Nil until one is requested.
@@ -358,7 +358,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	if access == accessTruncate {
 		fs.flushOtherDrafts(n)
 	}
-	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid, Writer: handle.writer, CheckMove: fs.checkReaders}
+	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid, Writer: handle.writer, CheckRebase: fs.checkReaders}
 	options.NeedsExistingFile = func() bool { return !proc.MayBeCreatingFile(thread) }
 	fs.runLocked(func() {
 		if n.awaitsTruncation && entry.Inode.GetLinkCount() == 1 { // This open has just looked it up.

@@ -55,11 +55,11 @@ func (h pageHandles) FindMappableDraft() *pagecache.SizeMutex {
 
 func (h pageHandles) MayHaveWriteLease() bool { return h.fs.mayHaveWriteLease(h.node) }
 
-func (h pageHandles) ListMovedReaders() (threads []uint32) {
+func (h pageHandles) ListRebasedReaders() (threads []uint32) {
 	fs, n := h.fs, h.node
 	var readers []*fileHandle
 	fs.runLocked(func() {
-		if n.open != nil && n.open.file.GetMoveCount() != n.open.droppedMoveCount.Load() {
+		if n.open != nil && n.open.file.GetRebaseCount() != n.open.droppedRebaseCount.Load() {
 			readers = slices.DeleteFunc(slices.Collect(maps.Keys(n.open.handles)), func(handle *fileHandle) bool { return !handle.canRead() })
 		}
 	})

@@ -65,7 +65,7 @@ func (fs *fileSystem) checkOpener(handle *fileHandle, inode *pb.Inode) error {
 	return nil
 }
 
-// checkReaders precedes a move of file to the content of inode. All its handles share one page cache.
+// checkReaders precedes a rebase of file onto the content of inode. All its handles share one page cache.
 func (fs *fileSystem) checkReaders(file *fsclient.File, inode *pb.Inode) error {
 	var readers []*fileHandle
 	fs.runLocked(func() {

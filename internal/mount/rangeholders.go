@@ -78,14 +78,14 @@ func (fs *fileSystem) prepareHolderDraft(thread uint32, n *node, access accessMo
 		isOutdated = found != nil && found.file.LacksSavedRanges()
 	})
 	if draft := fs.findHolderDraft(thread, n); draft != nil && fs.needsHolderDraft(draft, access == accessRead && found == nil) {
-		fs.moveUnderLocks(n, draft)
-		var isMoved bool
-		if fs.runLocked(func() { isMoved = draft.file.HasOnlyRangeChanges() }); isMoved {
+		fs.rebaseUnderLocks(n, draft)
+		var isRebased bool
+		if fs.runLocked(func() { isRebased = draft.file.HasOnlyRangeChanges() }); isRebased {
 			return draft
 		}
 	}
 	if isOutdated {
-		fs.moveUnderLocks(n, found)
+		fs.rebaseUnderLocks(n, found)
 	}
 	return nil
 }
@@ -98,8 +98,8 @@ func (fs *fileSystem) needsHolderDraft(draft *openFile, readsCurrentVersion bool
 	return file.IsRewritten() || !readsCurrentVersion && file.GetChangeCount() <= file.GetSavedCount()
 }
 
-// moveRangeHolders follows a call that may have saved changes of saver.
-func (fs *fileSystem) moveRangeHolders(saver *fileHandle) {
+// rebaseRangeHolders follows a call that may have saved changes of saver.
+func (fs *fileSystem) rebaseRangeHolders(saver *fileHandle) {
 	var drafts []*openFile
 	fs.runLocked(func() {
 		if saver.author.changeCount > 0 && !saver.hasUnsavedChange() {
@@ -110,13 +110,13 @@ func (fs *fileSystem) moveRangeHolders(saver *fileHandle) {
 		}
 	})
 	if len(drafts) > 0 {
-		fs.moveUnderLocks(saver.open.node, drafts...)
+		fs.rebaseUnderLocks(saver.open.node, drafts...)
 	}
 }
 
-// moveUnderLocks moves drafts to the current version, or records a failure for n. It skips those that would lose the unsaved changes of a mirror.
-func (fs *fileSystem) moveUnderLocks(n *node, drafts ...*openFile) {
-	fs.moveWithTimeout(n, (*fsclient.File).MoveUnderLock, func(handle *fileHandle) bool {
+// rebaseUnderLocks rebases drafts onto the current version, or records a failure for n. It skips those that would lose the unsaved changes of a mirror.
+func (fs *fileSystem) rebaseUnderLocks(n *node, drafts ...*openFile) {
+	fs.rebaseWithTimeout(n, (*fsclient.File).RebaseUnderLock, func(handle *fileHandle) bool {
 		return handle.isWriter && slices.Contains(drafts, handle.open) && !slices.ContainsFunc(handle.open.listMirrors(), (*openFile).hasUnsavedContent)
 	})
 }

@@ -105,7 +105,7 @@ func (d snapshotDirectory) FindSubdirectory(name string) control.Directory {
 
 func (d snapshotDirectory) ExpireAttributes() { d.getAncestor().ExpireAttributes() }
 
-// MoveDrafts follows a restore from the snapshot into the present tree.
-func (d snapshotDirectory) MoveDrafts(inode core.InodeID, link *fsclient.Link) {
-	d.getAncestor().MoveDrafts(inode, link)
+// RebaseDrafts follows a restore from the snapshot into the present tree.
+func (d snapshotDirectory) RebaseDrafts(inode core.InodeID, link *fsclient.Link) {
+	d.getAncestor().RebaseDrafts(inode, link)
 }

@@ -101,7 +101,7 @@ func (fs *fileSystem) classifyWrite(open *openFile, input *fuse.WriteIn) (isAppe
 	return flags&unix.RWF_APPEND != 0 || hasAppendFlag && flags&unix.RWF_NOAPPEND == 0, isAtEnd && !isKnown
 }
 
-// appendData appends whatever the offset of input, which is outdated if a lock has just moved the file.
+// appendData appends whatever the offset of input, which is outdated if a lock has just rebased the file.
 func (fs *fileSystem) appendData(ctx context.Context, open *openFile, input *fuse.WriteIn, data []byte) error {
 	n, thread, end := open.node, input.Pid, int64(input.Offset)+int64(len(data))
 	hasReliableSize := int64(input.Offset) == getFileSize(open.file) && input.Flags&syscall.O_DIRECT == 0

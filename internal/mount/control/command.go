@@ -88,7 +88,7 @@ func (s *Session) startCommand(ctx context.Context, caller fuse.Caller, request 
 		Stderr: writerFunc(func(data []byte) error { return running.sendOutput(&pb.CommandOutput{Stderr: data}) }),
 	}
 	directory := s.directory
-	command.OnOverwrite = func(inode core.InodeID) { directory.MoveDrafts(inode, nil) }
+	command.OnOverwrite = func(inode core.InodeID) { directory.RebaseDrafts(inode, nil) }
 	command.WriteRefusal, command.Symlinks = s.checkCallerMount(caller), request.GetSymlinks()
 	command.Input, s.input = s.input, nil
 	for _, argument := range request.GetArguments() {

@@ -34,9 +34,9 @@ type Directory interface {
 	FindSubdirectory(name string) Directory
 	// ExpireAttributes follows a change that did not go through the kernel.
 	ExpireAttributes()
-	// MoveDrafts gives the open drafts of inode the version that a command has saved below the directory.
-	// Unless link is nil, it also moves the drafts that have that name and were never saved.
-	MoveDrafts(inode core.InodeID, link *fsclient.Link)
+	// RebaseDrafts gives the open drafts of inode the version that a command has saved below the directory.
+	// Unless link is nil, it also rebases the drafts that have that name and were never saved.
+	RebaseDrafts(inode core.InodeID, link *fsclient.Link)
 }
 
 // Mount is what requests need of the file system, apart from its directories.

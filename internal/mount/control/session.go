@@ -132,7 +132,7 @@ func (s *Session) executeRequest(ctx context.Context, caller fuse.Caller, reques
 		response.HoldsLock, response.LockLease = holdsLock, lockLease
 		return err
 	case pb.MountOperation_MOUNT_OPERATION_REPORT_OVERWRITE:
-		s.directory.MoveDrafts(core.InodeID(request.GetInode()), nil)
+		s.directory.RebaseDrafts(core.InodeID(request.GetInode()), nil)
 		return nil
 	case pb.MountOperation_MOUNT_OPERATION_REPORT_REFUSED_REMOVAL:
 		s.options.Tasks.FindReporter(caller.Pid)("removal", path.Join(s.directory.GetPath(), string(request.GetName())), permission.NewDenialError(caller))

@@ -39,11 +39,11 @@ type fakeDirectory struct {
 	children map[string]Directory
 }
 
-func (d *fakeDirectory) GetInode() core.InodeID                  { return d.inode }
-func (d *fakeDirectory) GetPath() string                         { return d.path }
-func (d *fakeDirectory) FindSubdirectory(name string) Directory  { return d.children[name] }
-func (d *fakeDirectory) ExpireAttributes()                       {}
-func (d *fakeDirectory) MoveDrafts(core.InodeID, *fsclient.Link) {}
+func (d *fakeDirectory) GetInode() core.InodeID                    { return d.inode }
+func (d *fakeDirectory) GetPath() string                           { return d.path }
+func (d *fakeDirectory) FindSubdirectory(name string) Directory    { return d.children[name] }
+func (d *fakeDirectory) ExpireAttributes()                         {}
+func (d *fakeDirectory) RebaseDrafts(core.InodeID, *fsclient.Link) {}
 
 // fakeMount implements Mount, Tasks and Task.
 type fakeMount struct {

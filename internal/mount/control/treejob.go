@@ -83,7 +83,7 @@ func (s *Session) startTreeJob(caller fuse.Caller, request *pb.MountRequest) err
 	job := &treeJob{cancel: cancel, done: make(chan struct{}), session: treecopy.Session{
 		Client:      s.options.Client,
 		Caller:      s.options.Mount.GetCredentials(caller),
-		OnOverwrite: func(saved *fsclient.Entry) { directory.MoveDrafts(saved.ID(), &saved.Link) },
+		OnOverwrite: func(saved *fsclient.Entry) { directory.RebaseDrafts(saved.ID(), &saved.Link) },
 		NewAttributes: func(parent, source *pb.Inode) (*pb.AttributeChange, error) {
 			mode := permission.ModeByFileType[source.GetType()] | source.GetMode()&(permission.Bits|syscall.S_ISVTX)
 			return permission.NewInitialAttributes(parent, caller.Owner, mode, request.GetUmask()&permission.Bits)

@@ -49,7 +49,7 @@ func (c *Connection) CheckLocks(ctx context.Context) (lockLease uint64, err erro
 	return response.GetLockLease(), nil
 }
 
-// ReportOverwrite moves the mount's unchanged writable descriptors of inode to its new version.
+// ReportOverwrite rebases the mount's unchanged writable descriptors of inode onto its new version.
 // A mount that is older or has stopped treats that version as another client's.
 func (c *Connection) ReportOverwrite(ctx context.Context, inode core.InodeID) {
 	c.mutex.Lock()

@@ -45,8 +45,8 @@ type Accessor interface {
 type Handles interface {
 	// FindMappableDraft returns the mutex of the node's draft if a handle can be mapped for writing, or else nil.
 	FindMappableDraft() *SizeMutex
-	// ListMovedReaders returns the threads that may splice from the node, if it has pages of a version that it has left.
-	ListMovedReaders() []uint32
+	// ListRebasedReaders returns the threads that may splice from the node, if it has pages of a version that it has left.
+	ListRebasedReaders() []uint32
 	// MayHaveWriteLease reports whether an open could break a lease of F_SETLEASE.
 	MayHaveWriteLease() bool
 }
@@ -119,7 +119,7 @@ func (p *Pages) dropPages() {
 }
 
 // waitForReads follows a drop of the pages. It returns once no thread can copy from one of them beyond the present size.
-func (p *Pages) waitForReads() { p.tailReaders.waitForReads(p.handles.ListMovedReaders()) }
+func (p *Pages) waitForReads() { p.tailReaders.waitForReads(p.handles.ListRebasedReaders()) }
 
 // RunWithTimeout calls run, which may wait for a lock of the kernel. It continues in the background after timeout.
 func RunWithTimeout(timeout time.Duration, run func()) {

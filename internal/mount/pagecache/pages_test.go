@@ -42,7 +42,7 @@ func (k *fakeKernel) InodeNotifyStoreCache(uint64, int64, []byte) fuse.Status { 
 func (k *fakeKernel) RunNodeAccess(_ uint64, access func(string) error) error { return access(k.path) }
 func (k *fakeKernel) MarkThread() func()                                      { return func() {} }
 func (k *fakeKernel) FindMappableDraft() *SizeMutex                           { return k.draft }
-func (k *fakeKernel) ListMovedReaders() []uint32                              { return nil }
+func (k *fakeKernel) ListRebasedReaders() []uint32                            { return nil }
 func (k *fakeKernel) MayHaveWriteLease() bool                                 { return k.hasLease }
 
 func newTestPages(t *testing.T) (*Pages, *fakeKernel) {

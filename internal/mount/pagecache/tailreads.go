@@ -11,7 +11,7 @@ import (
 // read(2) takes its cached pages first and the file's size afterwards, without a lock. If the last page is dropped and the
 // file grows in between, it returns that page's padding as data. No notification waits for such a call, so the mount does:
 // a read that may cross the end sends a GETATTR unless the size is cached, and a thread between those two steps is runnable.
-// splice(2) and sendfile(2) send no GETATTR, so a move also waits for every thread of the processes that have the node open.
+// splice(2) and sendfile(2) send no GETATTR, so a rebase also waits for every thread of the processes that have the node open.
 
 const (
 	// maxTailReadAge is how long after its GETATTR a read may reach the last page.

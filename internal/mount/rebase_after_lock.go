@@ -12,11 +12,11 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// A lock moves its descriptor to the current version. The descriptor cannot leave
-// its node, so the node's size and pages move, for all its handles.
+// A lock rebases its descriptor onto the current version. The descriptor cannot leave
+// its node, so the node's size and pages change, for all its handles.
 
-// moveTimeout is how long a lock waits for the node's other readers to close or to lock too.
-const moveTimeout = 2 * time.Second
+// rebaseTimeout is how long a lock waits for the node's other readers to close or to lock too.
+const rebaseTimeout = 2 * time.Second
 
 var errVersionInUse = errors.New("the file has changed, and a descriptor without a lock shares the opened version; open the file again")
 
@@ -26,7 +26,7 @@ func (o *openFile) keepsVersion() bool {
 }
 
 // prepareLockFile returns the file that serves the node's content and the file that
-// holds its locks. They differ while a lock must not move the content.
+// holds its locks. They differ while a lock must not rebase the content.
 func (fs *fileSystem) prepareLockFile(open *openFile) (contentFile, lockFile *fsclient.File, err error) {
 	open.node.openMutex.Lock()
 	defer open.node.openMutex.Unlock()
@@ -58,20 +58,20 @@ func (fs *fileSystem) prepareLockFile(open *openFile) (contentFile, lockFile *fs
 	return contentFile, lockFile, err
 }
 
-// finishMove follows a call that may have moved lockFile. previous is the version that contentFile had before it.
-func (fs *fileSystem) finishMove(open *openFile, contentFile, lockFile *fsclient.File, previous *pb.Version, moved bool) error {
+// finishRebase follows a call that may have rebased lockFile. previous is the version that contentFile had before it.
+func (fs *fileSystem) finishRebase(open *openFile, contentFile, lockFile *fsclient.File, previous *pb.Version, rebased bool) error {
 	if lockFile != contentFile {
-		moved = !contentFile.HasVersion(lockFile.GetEntry().Inode.GetVersion().GetId())
+		rebased = !contentFile.HasVersion(lockFile.GetEntry().Inode.GetVersion().GetId())
 	}
-	if !moved {
+	if !rebased {
 		return nil
 	}
-	return lockFile.FinishMove(int64(previous.GetSize()), func(kernelSize int64) error { return fs.moveNode(open, kernelSize) })
+	return lockFile.FinishRebase(int64(previous.GetSize()), func(kernelSize int64) error { return fs.rebaseNode(open, kernelSize) })
 }
 
-// moveNode gives the kernel the size and the pages of the version that open.lockFile has.
-func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
-	ctx, cancel := context.WithTimeout(fs.ctx, moveTimeout)
+// rebaseNode gives the kernel the size and the pages of the version that open.lockFile has.
+func (fs *fileSystem) rebaseNode(open *openFile, kernelSize int64) error {
+	ctx, cancel := context.WithTimeout(fs.ctx, rebaseTimeout)
 	defer cancel()
 	if fs.waitForHandles(ctx, func() bool { return !open.keepsVersion() }) != nil {
 		return errVersionInUse
@@ -89,7 +89,7 @@ func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
 			open.node.expireAttributes()
 		}
 	})
-	defer open.droppedMoveCount.Store(open.lockFile.GetMoveCount())
+	defer open.droppedRebaseCount.Store(open.lockFile.GetRebaseCount())
 	defer fs.getPages(open.node).Invalidate()
 	fs.getPages(open.node).RecordChange()
 	// An append or a page fault does not ask for the size, and the kernel ignores a reply that overlaps
@@ -104,17 +104,17 @@ func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
 	return nil
 }
 
-// dropMovedPages precedes a reply that has the size of the node with nodeID. Until a
-// move has dropped it, the cached last page has zeros where the new version has bytes.
-func (fs *fileSystem) dropMovedPages(nodeID uint64) {
-	var moved *node
+// dropRebasedPages precedes a reply that has the size of the node with nodeID. Until a
+// rebase has dropped it, the cached last page has zeros where the new version has bytes.
+func (fs *fileSystem) dropRebasedPages(nodeID uint64) {
+	var rebased *node
 	fs.runLocked(func() {
-		if n := fs.nodes[nodeID]; n != nil && n.open != nil && n.open.file.GetMoveCount() != n.open.droppedMoveCount.Load() {
-			moved = n
+		if n := fs.nodes[nodeID]; n != nil && n.open != nil && n.open.file.GetRebaseCount() != n.open.droppedRebaseCount.Load() {
+			rebased = n
 		}
 	})
-	if moved != nil {
-		fs.getPages(moved).Invalidate()
+	if rebased != nil {
+		fs.getPages(rebased).Invalidate()
 	}
 }
 

@@ -14,14 +14,14 @@ import (
 
 // Some descriptors follow a save of their own mount without a lock on their file, as they would on a local disk.
 
-// olderDraftTimeout ends the wait for a move, which needs the lock of the root. Its holder may wait for the file that an fsync has locked.
+// olderDraftTimeout ends the wait for a rebase, which needs the lock of the root. Its holder may wait for the file that an fsync has locked.
 const olderDraftTimeout = 9 * time.Second
 
-// moveFunction is a method of File that may move it to the current version.
-type moveFunction func(*fsclient.File, context.Context) (hasMoved bool, err error)
+// rebaseFunction is a method of File that may rebase it onto the current version.
+type rebaseFunction func(*fsclient.File, context.Context) (hasRebased bool, err error)
 
-// moveOpenFiles applies move to each file that has a handle for which isSelected, which runs with the mutex, is true.
-func (fs *fileSystem) moveOpenFiles(move moveFunction, isSelected func(*fileHandle) bool) (err error) {
+// rebaseOpenFiles applies rebase to each file that has a handle for which isSelected, which runs with the mutex, is true.
+func (fs *fileSystem) rebaseOpenFiles(rebase rebaseFunction, isSelected func(*fileHandle) bool) (err error) {
 	references := map[*openFile]*retry{} // Each keeps its file open.
 	fs.runLocked(func() {
 		for _, handle := range fs.fileHandles {
@@ -32,13 +32,13 @@ func (fs *fileSystem) moveOpenFiles(move moveFunction, isSelected func(*fileHand
 		}
 	})
 	for open := range references {
-		err = errors.Join(err, fs.moveOpenFile(open, move))
+		err = errors.Join(err, fs.rebaseOpenFile(open, rebase))
 		fs.runLocked(func() { fs.holdFileLocked(references[open], nil) })
 	}
 	return err
 }
 
-func (fs *fileSystem) moveOpenFile(open *openFile, move moveFunction) error {
+func (fs *fileSystem) rebaseOpenFile(open *openFile, rebase rebaseFunction) error {
 	open.lockMutex.Lock()
 	defer open.lockMutex.Unlock()
 	contentFile, lockFile, err := fs.prepareLockFile(open)
@@ -47,23 +47,23 @@ func (fs *fileSystem) moveOpenFile(open *openFile, move moveFunction) error {
 	}
 	fs.getPages(open.node).WriteDirty()
 	previous := contentFile.GetEntry().Inode.GetVersion()
-	moved, err := move(lockFile, fs.ctx)
+	rebased, err := rebase(lockFile, fs.ctx)
 	if err != nil {
 		return err
 	}
-	return fs.finishMove(open, contentFile, lockFile, previous, moved)
+	return fs.finishRebase(open, contentFile, lockFile, previous, rebased)
 }
 
-// moveOlderDrafts follows a save through saver. An open with O_TRUNC has a draft of its own, and a later write
+// rebaseOlderDrafts follows a save through saver. An open with O_TRUNC has a draft of its own, and a later write
 // through an earlier open must not restore the old bytes. A draft with a reader keeps its content.
-func (fs *fileSystem) moveOlderDrafts(saver *fileHandle) {
-	fs.moveWithTimeout(saver.open.node, (*fsclient.File).MoveIfUnchanged, saver.replacesContentOf)
+func (fs *fileSystem) rebaseOlderDrafts(saver *fileHandle) {
+	fs.rebaseWithTimeout(saver.open.node, (*fsclient.File).RebaseIfUnchanged, saver.replacesContentOf)
 }
 
-// moveDraftsAfterCommand is moveOlderDrafts for an inode that a command has saved below directory.
-// Unless link is nil, it also moves the drafts that have that name and were never saved.
-func (fs *fileSystem) moveDraftsAfterCommand(directory *node, inode core.InodeID, link *fsclient.Link) {
-	fs.moveWithTimeout(directory, (*fsclient.File).MoveIfUnchanged, func(older *fileHandle) bool {
+// rebaseDraftsAfterCommand is rebaseOlderDrafts for an inode that a command has saved below directory.
+// Unless link is nil, it also rebases the drafts that have that name and were never saved.
+func (fs *fileSystem) rebaseDraftsAfterCommand(directory *node, inode core.InodeID, link *fsclient.Link) {
+	fs.rebaseWithTimeout(directory, (*fsclient.File).RebaseIfUnchanged, func(older *fileHandle) bool {
 		if !older.canOverwrite() {
 			return false
 		}
@@ -72,9 +72,9 @@ func (fs *fileSystem) moveDraftsAfterCommand(directory *node, inode core.InodeID
 	})
 }
 
-// moveWithTimeout is moveOpenFiles that records a failure for n.
-func (fs *fileSystem) moveWithTimeout(n *node, move moveFunction, isSelected func(*fileHandle) bool) {
-	pagecache.RunWithTimeout(olderDraftTimeout, func() { fs.recordFailure(nil, "refresh", n, "", fs.moveOpenFiles(move, isSelected)) })
+// rebaseWithTimeout is rebaseOpenFiles that records a failure for n.
+func (fs *fileSystem) rebaseWithTimeout(n *node, rebase rebaseFunction, isSelected func(*fileHandle) bool) {
+	pagecache.RunWithTimeout(olderDraftTimeout, func() { fs.recordFailure(nil, "refresh", n, "", fs.rebaseOpenFiles(rebase, isSelected)) })
 }
 
 func (h *fileHandle) replacesContentOf(older *fileHandle) bool {
@@ -91,9 +91,9 @@ func (o *openFile) hasLiveReader() bool {
 	return o.countHandles(func(handle *fileHandle) bool { return handle.isReader() && !handle.isReleased }) > 0
 }
 
-// moveDatabaseReaders follows a lock through locker. In SQLite's WAL mode the locks
+// rebaseDatabaseReaders follows a lock through locker. In SQLite's WAL mode the locks
 // on db-shm guard db, which a read-only connection must then read as checkpoints have left it.
-func (fs *fileSystem) moveDatabaseReaders(locker *fileHandle, process uint32) error {
+func (fs *fileSystem) rebaseDatabaseReaders(locker *fileHandle, process uint32) error {
 	var parent *node
 	var name string
 	fs.runLocked(func() { parent, name = locker.open.node.parent, locker.open.node.name })
@@ -101,7 +101,7 @@ func (fs *fileSystem) moveDatabaseReaders(locker *fileHandle, process uint32) er
 	if !isIndex {
 		return nil
 	}
-	return fs.moveOpenFiles((*fsclient.File).MoveIfUnchanged, func(handle *fileHandle) bool {
+	return fs.rebaseOpenFiles((*fsclient.File).RebaseIfUnchanged, func(handle *fileHandle) bool {
 		n := handle.open.node
 		return !handle.open.isDraft && handle.lockHolders != nil && n.parent == parent && n.name == name && proc.IsThreadOf(process, handle.openerThread)
 	})

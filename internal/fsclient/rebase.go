@@ -12,17 +12,17 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// staleContent is a file's content before a lock moved it to a newer version. Until the mount has dropped the
+// staleContent is a file's content before a lock rebased it onto a newer version. Until the mount has dropped the
 // kernel's pages, the holder of another range may write to one, and so write those bytes back.
 type staleContent struct {
 	content *content.Buffer
 	pin     metaclient.Pin
-	// rewritten has the bytes that were changed since the move. If one has its value of content again, a store has put that back.
+	// rewritten has the bytes that were changed since the rebase. If one has its value of content again, a store has put that back.
 	rewritten content.RangeSet
 }
 
-// moveToCurrentVersion follows the grant of lock.
-func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDrop func(), isSoleAuthor func() bool) (hasMoved bool, err error) {
+// rebaseOntoCurrentVersion follows the grant of lock.
+func (f *File) rebaseOntoCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDrop func(), isSoleAuthor func() bool) (hasRebased bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
 		if f.hasLostReadLock(locks.GetRange(lock)) {
 			return false, core.Errorf(core.KindWouldBlock, "the holder of a lost shared lock still reads inode %d", f.GetEntry().ID())
@@ -36,40 +36,40 @@ func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDr
 	}
 	defer f.publishAndUnlock()
 	f.adoptRetriedSaves()
-	// The move would mix the replacement of a writer without a lock with another version.
-	if lock.GetType() == pb.LockType_LOCK_TYPE_SHARED && f.selectMoveRule(lock) == moveWithChanges && !f.canMerge() && !isSoleAuthor() {
+	// The rebase would mix the replacement of a writer without a lock with another version.
+	if lock.GetType() == pb.LockType_LOCK_TYPE_SHARED && f.selectRebaseRule(lock) == rebaseWithChanges && !f.canMerge() && !isSoleAuthor() {
 		return false, nil
 	}
-	return f.applyMoveRule(ctx, saveContext, lock, beforeDrop)
+	return f.applyRebaseRule(ctx, saveContext, lock, beforeDrop)
 }
 
-// applyMoveRule needs f to be locked. It reads the current version under ctx, and saves under saveContext.
-func (f *File) applyMoveRule(ctx, saveContext context.Context, lock *pb.Lock, beforeDrop func()) (hasMoved bool, err error) {
+// applyRebaseRule needs f to be locked. It reads the current version under ctx, and saves under saveContext.
+func (f *File) applyRebaseRule(ctx, saveContext context.Context, lock *pb.Lock, beforeDrop func()) (hasRebased bool, err error) {
 	for {
-		rule := f.selectMoveRule(lock)
-		if rule == moveNever {
+		rule := f.selectRebaseRule(lock)
+		if rule == rebaseNever {
 			return false, nil
 		}
 		current, err := f.client.queryEntry(ctx, f.link, setChunkListing(metaclient.NewInodeQuery(core.InodeID(f.inode.GetId())), false))
-		if core.IsNotFound(err) && (rule == moveAfterCommit || rule == moveWithChanges) { // No other version is left.
+		if core.IsNotFound(err) && (rule == rebaseAfterCommit || rule == rebaseWithChanges) { // No other version is left.
 			return false, f.observeExpiry(nil)
 		} else if err != nil {
 			return false, err
 		}
 		f.observeAttributes(current.Inode)
 		version, changes := current.Inode.GetVersion(), &f.ranges.changes
-		if rule == moveWithChanges && locks.GetRange(lock) != locks.WholeFile && int64(version.GetSize()) <= changes.keptSize {
+		if rule == rebaseWithChanges && locks.GetRange(lock) != locks.WholeFile && int64(version.GetSize()) <= changes.keptSize {
 			changes.keptSize = math.MaxInt64 // The truncation removes nothing now, and must not remove ranges that are saved later.
 		}
 		isCurrent := version.GetId() == f.contentVersionID
-		if (rule == moveAfterCommit && isCurrent) || (rule == moveWithChanges && (isCurrent || changes.keptSize == 0)) {
+		if (rule == rebaseAfterCommit && isCurrent) || (rule == rebaseWithChanges && (isCurrent || changes.keptSize == 0)) {
 			return false, nil
 		}
 		if !isCurrent && f.hasLostReadLock(locks.WholeFile) {
 			return false, ErrVersionLocked
 		}
-		if rule != moveAfterCommit || !f.isDirty() || f.isDeleted() {
-			err := f.moveContent(saveContext, current, rule, lock, beforeDrop)
+		if rule != rebaseAfterCommit || !f.isDirty() || f.isDeleted() {
+			err := f.rebaseContent(saveContext, current, rule, lock, beforeDrop)
 			return err == nil, err
 		}
 		if err := f.commitDraft(saveContext); err != nil {
@@ -78,9 +78,9 @@ func (f *File) applyMoveRule(ctx, saveContext context.Context, lock *pb.Lock, be
 	}
 }
 
-// MoveUnderLock moves f to the current version while it has a range lock, and keeps its uncommitted ranges on top.
-// It does nothing if f has any other uncommitted content or a failed save. If it reports true, the caller must call FinishMove.
-func (f *File) MoveUnderLock(ctx context.Context) (hasMoved bool, err error) {
+// RebaseUnderLock rebases f onto the current version while it has a range lock, and keeps its uncommitted ranges on top.
+// It does nothing if f has any other uncommitted content or a failed save. If it reports true, the caller must call FinishRebase.
+func (f *File) RebaseUnderLock(ctx context.Context) (hasRebased bool, err error) {
 	ctx, cancel := f.withOutageProbe(ctx)
 	defer cancel()
 	if err := f.lockWithContext(ctx); err != nil {
@@ -88,51 +88,51 @@ func (f *File) MoveUnderLock(ctx context.Context) (hasMoved bool, err error) {
 	}
 	defer f.publishAndUnlock()
 	lock := &pb.Lock{Flock: true} // It adds no range to those that are held.
-	rule := f.selectMoveRule(lock)
-	if canMove := rule == moveWithChanges || rule == moveAfterCommit && (!f.content.IsChanged() || f.truncation.isTruncated()); !canMove || f.commitError != nil {
+	rule := f.selectRebaseRule(lock)
+	if canRebase := rule == rebaseWithChanges || rule == rebaseAfterCommit && (!f.content.IsChanged() || f.truncation.isTruncated()); !canRebase || f.commitError != nil {
 		return false, nil
 	}
-	return f.applyMoveRule(ctx, ctx, lock, nil)
+	return f.applyRebaseRule(ctx, ctx, lock, nil)
 }
 
-// moveRule is what a lock does with the uncommitted changes of a file.
-type moveRule int
+// rebaseRule is what a lock does with the uncommitted changes of a file.
+type rebaseRule int
 
 const (
-	moveNever             moveRule = iota // They replace the current version, so the content stays.
-	moveAfterCommit                       // They are at most appends and attributes.
-	moveWithChanges                       // They are applied to the current version, and stay uncommitted.
-	moveWithLockedChanges                 // The same, without the ranges whose unlock failed.
-	moveWithoutChanges                    // They remain only as a failed save.
+	rebaseNever             rebaseRule = iota // They replace the current version, so the content stays.
+	rebaseAfterCommit                         // They are at most appends and attributes.
+	rebaseWithChanges                         // They are applied to the current version, and stay uncommitted.
+	rebaseWithLockedChanges                   // The same, without the ranges whose unlock failed.
+	rebaseWithoutChanges                      // They remain only as a failed save.
 )
 
-func (f *File) selectMoveRule(lock *pb.Lock) moveRule {
+func (f *File) selectRebaseRule(lock *pb.Lock) rebaseRule {
 	isWritten := func(locked content.Range) bool { return len(f.ranges.changes.written.Intersect(locked)) > 0 }
 	switch {
 	case f.isClosed:
-		return moveNever
+		return rebaseNever
 	case f.isAbandoned, f.hasLostLockChanges(f.client.lease.Load()):
-		return moveWithoutChanges
+		return rebaseWithoutChanges
 	case f.hasFailedUnlockChanges() && f.canMerge() && f.writeError == nil && slices.ContainsFunc(f.listEarlierRanges(lock), isWritten):
-		return moveWithLockedChanges
+		return rebaseWithLockedChanges
 	case f.hasFailedUnlockChanges(), !f.content.IsRewritten() && f.commitError != nil:
-		return moveWithoutChanges
+		return rebaseWithoutChanges
 	case !f.content.IsRewritten(), !f.isDirty():
-		return moveAfterCommit
+		return rebaseAfterCommit
 	case f.isDeleted(), f.writeError != nil:
-		return moveNever
+		return rebaseNever
 	}
-	return moveWithChanges
+	return rebaseWithChanges
 }
 
-// moveContent replaces the content with the version of current, or a newer one.
-func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, lock *pb.Lock, beforeDrop func()) error {
-	if f.options.CheckMove != nil && current.Inode.GetId() != f.openedInode {
-		if err := f.options.CheckMove(f, current.Inode); err != nil {
+// rebaseContent replaces the content with the version of current, or a newer one.
+func (f *File) rebaseContent(ctx context.Context, current *Entry, rule rebaseRule, lock *pb.Lock, beforeDrop func()) error {
+	if f.options.CheckRebase != nil && current.Inode.GetId() != f.openedInode {
+		if err := f.options.CheckRebase(f, current.Inode); err != nil {
 			return err
 		}
 	}
-	if rule == moveWithoutChanges {
+	if rule == rebaseWithoutChanges {
 		_ = f.commitDraft(ctx) // checkLocks refuses it, which keeps the bytes as a failed save.
 	}
 	current.index = 0 // It lacks the chunks, so pinEntry must read it again.
@@ -140,8 +140,8 @@ func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, l
 	if err != nil {
 		return err
 	}
-	if rule == moveAfterCommit || rule == moveWithoutChanges {
-		if f.isAbandoned || (rule == moveWithoutChanges && (f.content.IsRewritten() || f.writeError != nil)) { // CheckFailedAppends reports appends.
+	if rule == rebaseAfterCommit || rule == rebaseWithoutChanges {
+		if f.isAbandoned || (rule == rebaseWithoutChanges && (f.content.IsRewritten() || f.writeError != nil)) { // CheckFailedAppends reports appends.
 			beforeDrop()
 			f.isAbandoned, f.truncation.olderDrafts = false, nil
 		}
@@ -160,7 +160,7 @@ func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, l
 		f.client.pins.Remove(getPin(current.Inode))
 		return err
 	}
-	if rule == moveWithLockedChanges { // The failed saves stay listed, because the next commit lacks some of their bytes.
+	if rule == rebaseWithLockedChanges { // The failed saves stay listed, because the next commit lacks some of their bytes.
 		f.commitError, f.failedSaves = nil, nil
 		f.guard.ClearFailedUnlocks()
 	}
@@ -187,9 +187,9 @@ func (f *File) listEarlierRanges(lock *pb.Lock) content.RangeSet {
 	return held
 }
 
-// keepStaleContent precedes a move.
+// keepStaleContent precedes a rebase.
 func (f *File) keepStaleContent(held content.RangeSet) {
-	f.moveCount.Add(1)
+	f.rebaseCount.Add(1)
 	f.dropStaleContent()
 	if len(held) > 0 {
 		f.stale, f.content, f.pin = &staleContent{content: f.content, pin: f.pin}, nil, metaclient.Pin{}
@@ -204,12 +204,12 @@ func (f *File) dropStaleContent() {
 	}
 }
 
-// GetMoveCount rises before GetEntry shows the size of a version to which the file has moved.
-func (f *File) GetMoveCount() uint64 { return f.moveCount.Load() }
+// GetRebaseCount rises before GetEntry shows the size of a version onto which the file was rebased.
+func (f *File) GetRebaseCount() uint64 { return f.rebaseCount.Load() }
 
-// FinishMove follows a SetLock that moved the file. It calls dropCache to drop the caller's cache of
+// FinishRebase follows a SetLock that rebased the file. It calls dropCache to drop the caller's cache of
 // the earlier content. previousSize is that content's size as the caller last knew it.
-func (f *File) FinishMove(previousSize int64, dropCache func(previousSize int64) error) error {
+func (f *File) FinishRebase(previousSize int64, dropCache func(previousSize int64) error) error {
 	f.mutex.RLock()
 	stale := f.stale
 	f.mutex.RUnlock()
