@@ -29,6 +29,10 @@ const holderTimeoutDivisor = 3
 // holderTimeoutMargin is how long before save_timeout a save omits even a holder that makes progress.
 const holderTimeoutMargin = 5 * time.Second
 
+// maxExtraVerificationReads is shared by a volume's verifications. With one read at a time, each would
+// queue behind the reads of all running moves (journal/bugs/slow_volume_in_fault_runs.md).
+const maxExtraVerificationReads = 2 * maxConcurrentMoves
+
 var errHolderStalled = errors.New("the confirmation at a holder timed out")
 
 // confirmation collects, from concurrent calls, the locations that hold each of chunks.
@@ -432,23 +436,50 @@ func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, ver
 	if err != nil {
 		return nil, nil, err
 	}
+	var listed []confirmedCopy
 	for index, infos := range infosByIndex {
 		for _, info := range infos {
-			if isSurplus[info.GetKey()] {
-				continue
-			}
-			err := checkContent(info, chunks[index])
-			if err == nil && verify && ctx.Err() == nil {
-				_, err = s.readDurableCopy(newCopyRange(chunks[index], info.Fragment))
-			}
-			if core.GetKind(err) == core.KindCorrupt || err == nil && s.repairs.isCorrupt(info.GetKey()) {
-				corruptIndexes = append(corruptIndexes, index)
-			} else if err == nil {
-				copies = append(copies, confirmedCopy{info, index})
+			if !isSurplus[info.GetKey()] {
+				listed = append(listed, confirmedCopy{info, index})
 			}
 		}
 	}
+	for position, err := range s.checkCopies(ctx, chunks, listed, verify) {
+		if c := listed[position]; core.GetKind(err) == core.KindCorrupt || err == nil && s.repairs.isCorrupt(c.GetKey()) {
+			corruptIndexes = append(corruptIndexes, c.chunkIndex)
+		} else if err == nil {
+			copies = append(copies, c)
+		}
+	}
 	return copies, corruptIndexes, ctx.Err()
+}
+
+// checkCopies returns an error or nil for each of copies. With verify it reads them until ctx ends:
+// one at a time, and as many more as it can acquire of extraVerificationReads.
+func (s *server) checkCopies(ctx context.Context, chunks []*pb.Chunk, copies []confirmedCopy, verify bool) []error {
+	errs := make([]error, len(copies))
+	var reads sync.WaitGroup
+	for position, c := range copies {
+		chunk := chunks[c.chunkIndex]
+		if errs[position] = checkContent(c.Info, chunk); errs[position] != nil || !verify || ctx.Err() != nil {
+			continue
+		}
+		readCopy := func() {
+			blocks, err := s.readDurableCopy(newCopyRange(chunk, c.Fragment))
+			blocks.Buffer.Release()
+			errs[position] = err
+		}
+		if position == len(copies)-1 || !s.extraVerificationReads.TryAcquire(1) {
+			readCopy()
+			continue
+		}
+		reads.Go(func() {
+			defer s.extraVerificationReads.Release(1)
+			readCopy()
+		})
+	}
+	reads.Wait()
+	return errs
 }
 
 func (s *server) omitGarbage(ctx context.Context, copies []confirmedCopy) (kept []confirmedCopy, err error) {

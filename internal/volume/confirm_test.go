@@ -2,6 +2,9 @@ package volume
 
 import (
 	"context"
+	"runtime/pprof"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,4 +63,42 @@ func TestVerificationOnSiblingOutlastsSilenceButNotAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestVerificationQueuesSeveralReadsAndReportsEachCopy(t *testing.T) {
+	t.Parallel()
+	const name, corruptIndex = "lon-volume-1", 3
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1})
+	var chunks []*pb.Chunk
+	for index := range maxExtraVerificationReads + 2 {
+		chunk := c.saveChunk(frameSize)
+		if index == corruptIndex {
+			flipBit(t, c.GetNode(name).DataDirectory, chunk, 0)
+		}
+		chunks = append(chunks, chunk.Chunk)
+	}
+	s := c.servers[name]
+	s.activeTime.Record()      // Reads take turns for the next loadLifetime.
+	s.repairs.readMutex.Lock() // As the read of a move does.
+	releaseTurn := sync.OnceFunc(s.repairs.readMutex.Unlock)
+	defer releaseTurn()
+	var intact []core.LocationSet
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		intact, err = c.clients[lon].Verify(t.Context(), chunks)
+		result <- err
+	}()
+	c.waitUntil("concurrent reads", func() bool {
+		s.activeTime.Record()
+		var stacks strings.Builder
+		require.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 2))
+		return strings.Count(stacks.String(), "acquireReadTurn") > maxExtraVerificationReads
+	})
+	releaseTurn()
+	require.NoError(t, <-result)
+	for index, locations := range intact {
+		require.Equal(t, index != corruptIndex, locations.Contains(lon), "chunk %d", index)
+	}
+	require.True(t, s.extraVerificationReads.TryAcquire(maxExtraVerificationReads))
 }

@@ -67,6 +67,8 @@ type server struct {
 	presyncWindow                              *pacer.Budget
 	presyncStoreMemory, presyncStragglerMemory *semaphore.Weighted
 
+	extraVerificationReads *semaphore.Weighted
+
 	moveCount atomic.Uint64 // Of the surplus copies deleted since the start.
 
 	senders        senderGate
@@ -122,6 +124,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		presyncWindow:          pacer.NewBudget(presyncWindowSize),
 		presyncStoreMemory:     semaphore.NewWeighted(presyncStoreMemoryLimit),
 		presyncStragglerMemory: semaphore.NewWeighted(presyncWindowSize),
+		extraVerificationReads: semaphore.NewWeighted(maxExtraVerificationReads),
 	}
 	s.network, err = newNetwork(endpoint, node)
 	if err != nil {
