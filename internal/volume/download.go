@@ -17,6 +17,9 @@ import (
 // or fail transiently. It ends once an outage is known, so that the next fetch fails at once.
 const transientRetryDuration = core.OutageTimeout + heartbeatInterval
 
+// unlistedSearchDelay is how long a fetch waits for silent locations before it searches this site for an unlisted copy.
+const unlistedSearchDelay = 2 * time.Second
+
 // downloadPiece gets the blocks of f from another volume, another site or the bucket.
 // Its error is never transient: callers would repeat the whole wait at the next volume.
 func (s *server) downloadPiece(ctx context.Context, f *fetch) (core.Blocks, error) {
@@ -27,8 +30,16 @@ func (s *server) downloadPiece(ctx context.Context, f *fetch) (core.Blocks, erro
 		return blocks, nil
 	}
 	deadline := time.Now().Add(transientRetryDuration)
-	shouldRetry := func(err error) bool { return peers.IsTransient(err) && time.Now().Before(deadline) }
-	blocks, err := peers.Retry(ctx, shouldRetry, func() (core.Blocks, error) { return s.readFromLocations(ctx, f) })
+	var unreachable core.LocationSet // At the start of the latest attempt.
+	shouldRetry := func(err error) bool {
+		// An attempt asks no volume again that it found down, and reads that began after that outage may have joined f.
+		hasReturnedLocation := unreachable&s.network.getReachableLocations() != 0
+		return peers.IsTransient(err) && time.Now().Before(deadline) || core.GetKind(err) == core.KindUnreachable && hasReturnedLocation
+	}
+	blocks, err := peers.Retry(ctx, shouldRetry, func() (core.Blocks, error) {
+		unreachable = f.getLocations() &^ s.network.getReachableLocations()
+		return s.readFromLocations(ctx, f)
+	})
 	switch {
 	case err == nil:
 		return blocks, nil
@@ -51,15 +62,56 @@ func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, 
 	if blocks, ok := s.readAroundSilentHolders(ctx, f); ok {
 		return blocks, nil
 	}
-	blocks, err := s.readFromLocationSet(ctx, f, listed)
+	listedContext, cancelListed := context.WithCancel(ctx)
+	defer cancelListed()
+	readUnlisted := sync.OnceValues(func() (core.Blocks, error) { return s.readUnlistedCopy(ctx, f.chunkRange) })
+	if !listed.Contains(s.location) {
+		// The search overlaps the wait for the outage, because a slow volume would add seconds to it.
+		defer time.AfterFunc(unlistedSearchDelay, func() {
+			if s.network.waitForSilence(listedContext, listed) != nil {
+				return
+			}
+			if _, err := readUnlisted(); err == nil {
+				cancelListed()
+			}
+		}).Stop()
+	}
+	blocks, err := s.readFromLocationSet(listedContext, f, listed)
 	if err == nil || ctx.Err() != nil {
 		return blocks, err
 	}
-	others := s.network.getReachableLocations().With(s.location)
-	if blocks, otherErr := s.readFromLocationSet(ctx, f, others&^listed); otherErr == nil {
+	others := s.network.getReachableLocations().With(s.location) &^ listed
+	if others.Contains(s.location) && (core.GetKind(err) == core.KindUnreachable || peers.IsTransient(err)) {
+		if blocks, siteErr := readUnlisted(); siteErr == nil {
+			return blocks, nil
+		}
+		others = others.Without(s.location)
+	}
+	if blocks, otherErr := s.readFromLocationSet(ctx, f, others); otherErr == nil {
 		return blocks, nil
 	}
 	return core.Blocks{}, err
+}
+
+// waitForSilence returns once none of locations is reachable, or the error of ctx.
+func (n *network) waitForSilence(ctx context.Context, locations core.LocationSet) error {
+	for ctx.Err() == nil && locations&n.getReachableLocations() != 0 {
+		_ = core.Sleep(ctx, cutOffPollInterval) // The loop's condition tests ctx.
+	}
+	return ctx.Err()
+}
+
+// readUnlistedCopy is readFromSite for a chunk that the site probably lacks. It then waits for a slow volume once instead of five times.
+func (s *server) readUnlistedCopy(ctx context.Context, piece chunkRange) (core.Blocks, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hasCopies := make(chan bool, 1)
+	go func() { hasCopies <- s.mayBeCoded(piece.chunk) && len(s.searchSite(ctx, false, piece.chunk)) > 0 }()
+	blocks, err := s.readFromSiblings(ctx, piece, nil)
+	if err != nil && <-hasCopies {
+		return s.readFromSite(ctx, piece, err)
+	}
+	return blocks, err
 }
 
 // readAroundSilentHolders serves a stripe of this site that has more silent holders than parity. It tries the
