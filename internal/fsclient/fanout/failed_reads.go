@@ -24,23 +24,42 @@ type failedRead struct {
 
 // failedReads has the reads that an outage has just ended. The kernel repeats such a read at once, within the
 // same system call. A slow volume takes seconds to refuse it again, which the call's time bound does not allow.
-type failedReads struct{ byChunkID sync.Map }
+type failedReads struct {
+	mutex     sync.RWMutex
+	byChunkID map[string][]failedRead // Oldest first. A read and its read-ahead fail together.
+}
 
 // recordOutcome takes the result of a read that has not received missing.
 func (f *failedReads) recordOutcome(missing chunkcache.Range, startTime time.Time, err error) {
 	if core.GetKind(err) != core.KindUnreachable || errors.Is(err, core.ErrDetectedOutage) || time.Since(startTime) < minFailedReadWait {
 		return
 	}
-	id, failure := string(missing.Chunk.GetId()), &failedRead{missing.Offset, missing.Offset + missing.Length, err}
-	f.byChunkID.Store(id, failure)
-	time.AfterFunc(failedReadLifetime, func() { f.byChunkID.CompareAndDelete(id, failure) })
+	id := string(missing.Chunk.GetId())
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.byChunkID == nil {
+		f.byChunkID = map[string][]failedRead{}
+	}
+	f.byChunkID[id] = append(f.byChunkID[id], failedRead{missing.Offset, missing.Offset + missing.Length, err})
+	time.AfterFunc(failedReadLifetime, func() { f.removeOldest(id) })
+}
+
+func (f *failedReads) removeOldest(id string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.byChunkID[id] = f.byChunkID[id][1:]; len(f.byChunkID[id]) == 0 {
+		delete(f.byChunkID, id)
+	}
 }
 
 // findError returns the error of the read that one of byteRange repeats, or nil.
 func (f *failedReads) findError(byteRange chunkcache.Range) error {
-	stored, _ := f.byChunkID.Load(string(byteRange.Chunk.GetId()))
-	if failure, exists := stored.(*failedRead); exists && failure.start <= byteRange.Offset && byteRange.Offset < failure.end {
-		return failure.err
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	for _, failure := range f.byChunkID[string(byteRange.Chunk.GetId())] {
+		if failure.start <= byteRange.Offset && byteRange.Offset < failure.end {
+			return failure.err
+		}
 	}
 	return nil
 }

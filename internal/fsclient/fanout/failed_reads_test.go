@@ -30,7 +30,12 @@ func TestOnlyTheImmediateRepetitionOfALongFailedReadIsRefused(t *testing.T) {
 		require.NoError(t, reads.findError(newRange(0)))
 		require.NoError(t, reads.findError(newRange(2)))
 
+		reads.recordOutcome(newRange(2), time.Now().Add(-core.OutageTimeout), outage)
+		require.Equal(t, outage, reads.findError(second), "the failure of its read-ahead does not replace it")
+		require.Equal(t, outage, reads.findError(newRange(2)))
+
 		time.Sleep(2 * failedReadLifetime)
 		require.NoError(t, reads.findError(second))
+		require.Empty(t, reads.byChunkID)
 	})
 }
