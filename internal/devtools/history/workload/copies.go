@@ -34,7 +34,7 @@ func (c *client) copyFrame() {
 			return err
 		}
 		c.beginCall()
-		return os.Remove(sourcePath)
+		return unix.Unlink(sourcePath) // After an EIO, os.Remove would return the ENOENT of its rmdir.
 	})
 }
 
