@@ -44,13 +44,6 @@ func (s *failedSaveStore) describeSave(failed *failedSave) FailedSave {
 	return failure
 }
 
-func (s *failedSaveStore) getSave(id string) (*failedSave, error) {
-	if failed := s.findSave(func(failed *failedSave) bool { return failed.id == id }); failed != nil {
-		return failed, nil
-	}
-	return nil, core.Errorf(core.KindNotFound, "no failed save has the ID %q", id)
-}
-
 // ListFailedSaves returns the failed saves in the cache directory, in the order of their closes.
 func (c *Client) ListFailedSaves() (failures []FailedSave) {
 	for _, failed := range c.failedSaves.listSaves(func(*pb.PendingSave) bool { return true }) {

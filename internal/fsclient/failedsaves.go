@@ -1,7 +1,6 @@
 package fsclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
@@ -25,9 +25,10 @@ import (
 )
 
 const (
-	failedSaveFormatVersion = 2
-	recordFileName          = "record"
-	dataFileName            = "data"
+	failedSaveFormatVersion  = 2
+	recordFileName           = "record"
+	dataFileName             = "data"
+	maxConcurrentUpdateCount = 8
 )
 
 // failedSave is a pending save in the cache directory.
@@ -40,6 +41,9 @@ type failedSave struct {
 	isRemoved      atomic.Bool
 	isCovered      atomic.Bool // A later save of the same File has its bytes.
 	isUnresolvable atomic.Bool // The owner has refused to tell the outcome.
+	// recordMutex serializes changes to the stored record. It is taken before failedSaveIndex.mutex, which guards indexedInode.
+	recordMutex  sync.Mutex
+	indexedInode core.InodeID
 }
 
 func newFailedSave(id string, state *pb.PendingSave) *failedSave {
@@ -75,17 +79,13 @@ func (f *failedSave) needsBackgroundRun() bool {
 
 // failedSaveStore keeps each failed save in a directory of its own. A store that was not loaded keeps nothing.
 type failedSaveStore struct {
+	failedSaveIndex
 	directory    string
 	lastSequence atomic.Uint64
 	changed      core.Signal
 	progress     core.Progress // Of the uploads of all retries.
 	// retryWrite repeats a write for which the disk has no space, while it can make some.
 	retryWrite func(write func() error) error
-
-	// writeMutex serializes changes to stored records. It is taken before mutex, which no disk access holds.
-	writeMutex sync.Mutex
-	mutex      sync.Mutex
-	saves      []*failedSave // In the order of their closes.
 }
 
 func (s *failedSaveStore) loadRecords(directory string) error {
@@ -137,49 +137,6 @@ func (s *failedSaveStore) getDataPath(id string) string {
 	return filepath.Join(s.directory, id, dataFileName)
 }
 
-func (s *failedSaveStore) insertSave(failed *failedSave) {
-	defer s.changed.Broadcast()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	index, _ := slices.BinarySearchFunc(s.saves, failed.state.Load(), func(other *failedSave, state *pb.PendingSave) int {
-		return cmp.Or(cmp.Compare(other.state.Load().GetSequence(), state.GetSequence()), cmp.Compare(other.state.Load().GetTime(), state.GetTime()))
-	})
-	s.saves = slices.Insert(s.saves, index, failed)
-}
-
-// listSaves returns the selected saves in the order of their closes.
-func (s *failedSaveStore) listSaves(isSelected func(*pb.PendingSave) bool) (selected []*failedSave) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, failed := range s.saves {
-		if isSelected(failed.state.Load()) {
-			selected = append(selected, failed)
-		}
-	}
-	return selected
-}
-
-// findSave returns the first selected save, or nil.
-func (s *failedSaveStore) findSave(isSelected func(*failedSave) bool) *failedSave {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if index := slices.IndexFunc(s.saves, isSelected); index >= 0 {
-		return s.saves[index]
-	}
-	return nil
-}
-
-// findOldestSave ignores the bytes of killed writers, which no later save depends on.
-func (s *failedSaveStore) findOldestSave() *failedSave {
-	return s.findSave(func(failed *failedSave) bool { return !failed.state.Load().GetIsAbandoned() })
-}
-
-func (s *failedSaveStore) listSavesOfFile(state *pb.PendingSave) []*failedSave {
-	return s.listSaves(func(other *pb.PendingSave) bool {
-		return !other.GetIsAbandoned() && pendingsave.IsSameFile(state, other)
-	})
-}
-
 // addSave lists a failure without disk access. The result is locked, and the caller must pass it to keepBytes.
 func (s *failedSaveStore) addSave(state *pb.PendingSave) *failedSave {
 	state.FormatVersion = failedSaveFormatVersion
@@ -188,6 +145,7 @@ func (s *failedSaveStore) addSave(state *pb.PendingSave) *failedSave {
 	if s.directory != "" {
 		slog.Error("save failed", "path", string(state.GetPath()), "error", core.DecodeError(state.GetError()))
 		s.insertSave(failed)
+		s.changed.Broadcast()
 	}
 	return failed
 }
@@ -264,14 +222,14 @@ func (s *failedSaveStore) writeRecord(id string, state *pb.PendingSave) error {
 // updateSave applies change to the state of failed, unless that was removed.
 func (s *failedSaveStore) updateSave(failed *failedSave, change func(*pb.PendingSave)) error {
 	defer s.changed.Broadcast()
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+	failed.recordMutex.Lock()
+	defer failed.recordMutex.Unlock()
 	if failed.isRemoved.Load() {
 		return nil
 	}
 	state := proto.CloneOf(failed.state.Load())
 	change(state)
-	failed.state.Store(state)
+	s.replaceState(failed, state)
 	return s.writeRecord(failed.id, state)
 }
 
@@ -306,28 +264,35 @@ func (s *failedSaveStore) removeSave(failed *failedSave, result *pb.MutationResu
 	previous := failed.state.Load()
 	saves := slices.DeleteFunc(s.listSavesOfFile(previous), func(other *failedSave) bool { return other.state.Load().GetCommit() == nil })
 	if index := slices.Index(saves, failed); index >= 0 && index+1 < len(saves) {
-		logUpdateError(s.updateSave(saves[index+1], func(next *pb.PendingSave) { pendingsave.Rebase(next, previous, result) }))
+		logUpdateError(s.rebaseSave(saves[index+1], previous, result))
 	}
 	defer s.changed.Broadcast()
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+	failed.recordMutex.Lock()
+	defer failed.recordMutex.Unlock()
 	failed.result.Store(result)
-	failed.isRemoved.Store(true)
-	s.mutex.Lock()
-	s.saves = slices.DeleteFunc(s.saves, func(other *failedSave) bool { return other == failed })
-	s.mutex.Unlock()
+	if !failed.isRemoved.Swap(true) {
+		s.deleteSave(failed)
+	}
 	directory := filepath.Join(s.directory, failed.id)
 	return errors.Join(os.RemoveAll(filepath.Join(directory, recordFileName)), os.RemoveAll(directory), syncLocalDirectory(s.directory))
 }
 
-func (s *failedSaveStore) listSavesOfLink(link Link, isSelected func(*pb.PendingSave) bool) []*failedSave {
-	return s.listSaves(func(state *pb.PendingSave) bool { return decodeLink(state.GetLink()) == link && isSelected(state) })
+// rebaseSave is pendingsave.Rebase for a stored save. A discard usually changes nothing, and then writes nothing.
+func (s *failedSaveStore) rebaseSave(next *failedSave, previous *pb.PendingSave, result *pb.MutationResult) error {
+	rebase := func(state *pb.PendingSave) { pendingsave.Rebase(state, previous, result) }
+	current := next.state.Load()
+	rebased := proto.CloneOf(current)
+	if rebase(rebased); proto.Equal(rebased, current) {
+		return nil
+	}
+	return s.updateSave(next, rebase)
 }
 
 // markSuperseded records that link was saved or created after the failed saves below sequence, with replacedSize
 // new bytes at its start. Longer saves still block a rename: an append or a patch does not complete their file.
 func (s *failedSaveStore) markSuperseded(link Link, sequence, replacedSize uint64) {
-	for _, failed := range s.listSavesOfLink(link, func(state *pb.PendingSave) bool { return state.GetBlocksRename() && state.GetSequence() < sequence }) {
+	earlier := s.listSavesOfLink(link, func(state *pb.PendingSave) bool { return state.GetBlocksRename() && state.GetSequence() < sequence })
+	runConcurrently(earlier, func(failed *failedSave) {
 		commit := failed.state.Load().GetCommit()
 		isReplaced := replacedSize == math.MaxUint64 || (commit.GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE && commit != nil && replacedSize >= commit.GetVersion().GetSize())
 		if isReplaced || failed.isAutomatic() {
@@ -336,17 +301,30 @@ func (s *failedSaveStore) markSuperseded(link Link, sequence, replacedSize uint6
 				stopAutomaticRetry(state)
 			}))
 		}
+	})
+}
+
+// runConcurrently lets the disk combine the flushes of several records, for which an application's call waits.
+func runConcurrently(saves []*failedSave, update func(*failedSave)) {
+	var updates errgroup.Group
+	updates.SetLimit(maxConcurrentUpdateCount)
+	for _, failed := range saves {
+		updates.Go(func() error {
+			update(failed)
+			return nil
+		})
 	}
+	_ = updates.Wait() // Each returns nil.
 }
 
 // markUnlinked records that this client removed link, which the namespace may never have had.
 func (s *failedSaveStore) markUnlinked(link Link) {
 	conflict := core.Errorf(core.KindConflict, "conflict: %q was deleted or replaced after the save failed", link.Name)
-	for _, failed := range s.listSavesOfLink(link, mayBeRetried) {
+	runConcurrently(s.listSavesOfLink(link, mayBeRetried), func(failed *failedSave) {
 		logUpdateError(s.updateSave(failed, func(state *pb.PendingSave) {
 			state.BlocksRename, state.RetryPolicy, state.Error = false, pb.RetryPolicy_RETRY_POLICY_NEVER, core.EncodeError(conflict)
 		}))
-	}
+	})
 }
 
 // checkRename fails if the last save of link failed. Renderers ignore the error
