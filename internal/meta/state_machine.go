@@ -3,6 +3,7 @@ package meta
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -51,7 +52,11 @@ func (*stateMachine) GetReferencedKey(key, value []byte) []byte {
 
 func (m *stateMachine) Apply(buffer *pebbleio.WriteBuffer, index uint64, untypedCommand any) (any, error) {
 	command, _ := untypedCommand.(*namespace.Command)
+	startTime := time.Now()
 	result, err := m.machine.ApplyPrepared(buffer, index, command)
+	if err == nil && command.GetImport() != nil {
+		result.ApplyDuration = time.Since(startTime)
+	}
 	if err == nil && (result.ControlChanged || result.StateReplaced) {
 		err = m.loadSiteState(buffer)
 	}

@@ -12,6 +12,7 @@ package namespace
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -40,6 +41,8 @@ type Result struct {
 	Records []*pb.Record
 	// Vector is the applied vector after the command.
 	Vector core.Vector
+	// ApplyDuration is how long an import took to apply. The caller of the Machine may set it.
+	ApplyDuration time.Duration
 	// ChangedDirectories were moved, removed, replaced or changed in permissions.
 	ChangedDirectories []core.InodeID
 	// ControlChanged reports a change to what GetStatus, GetSiteState or ListBorrowed return,

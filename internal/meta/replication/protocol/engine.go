@@ -95,7 +95,7 @@ type Engine struct {
 	inboxes          [core.MaxSiteID + 1]inbox
 	streams          siteSet       // Streams whose inbox has been used.
 	diskFullUntil    time.Duration // An uptime. See isDiskFull.
-	importsInFlight  int
+	importWindow     importWindow
 	unsentRecords    []*pb.Record
 	newLeaderSites   siteSet // See resendToNewLeaders.
 	unsentHeads      map[core.SiteID]*pb.StreamHead

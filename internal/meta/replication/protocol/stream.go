@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,8 +16,6 @@ const (
 	segmentSize = 256 << 10
 	// resendSize covers the records of an election at the peak rate.
 	resendSize = 4 * segmentSize
-	// maxImportsInFlight bounds how long a local commit queues behind a catch-up.
-	maxImportsInFlight = 32
 	// acknowledgingSiteCount is how many of a site's nearest peers acknowledge each import of its
 	// records. If they all fail, the heartbeats of the others report the same positions.
 	acknowledgingSiteCount = 2
@@ -107,30 +106,38 @@ func (e *Engine) resetInboxes() {
 
 // proposeImports moves records whose dependencies are applied or proposed into the Raft log.
 func (e *Engine) proposeImports() (hasProposed bool) {
-	for e.importsInFlight < maxImportsInFlight {
+	for e.importWindow.hasRoom() {
+		inboxSize := e.sumInboxSizes()
 		records := e.takeImportableRecords()
 		if len(records) == 0 {
 			break
 		}
-		e.importsInFlight++
+		removeImport := e.importWindow.addImport(inboxSize-e.sumInboxSizes())
 		hasProposed = true
 		command := &pb.Command{Step: &pb.Command_Import{Import: &pb.ImportCommand{Records: core.PackRecords(records)}}}
-		e.proposeCommand(command, func(_ *namespace.Result, err error) {
-			e.importsInFlight--
+		e.proposeCommand(command, func(result *namespace.Result, err error) {
+			removeImport(cmp.Or(result, &namespace.Result{}).ApplyDuration)
 			e.finishImport(records, err)
 		})
 	}
 	return hasProposed
 }
 
-// takeImportableRecords returns up to segmentSize of records, in causal order.
+func (e *Engine) sumInboxSizes() (size int) {
+	for stream := range e.streams.all() {
+		size += e.inboxes[stream].size
+	}
+	return size
+}
+
+// takeImportableRecords returns the records of one import, in causal order.
 func (e *Engine) takeImportableRecords() []*pb.Record {
 	var records []*pb.Record
 	for size, progressed := 0, true; progressed; {
 		progressed = false
 		for stream := range e.streams.all() {
 			queue := &e.inboxes[stream]
-			for size < segmentSize && queue.proposed < queue.received {
+			for size < e.importWindow.getImportSize() && queue.proposed < queue.received {
 				count := e.countImportableGroup(stream)
 				if count == 0 {
 					break
