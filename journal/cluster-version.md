@@ -73,6 +73,25 @@ one, and only meta nodes refuse it.
 The documented loop `until shotfs status --check` would never have ended in a cluster with a failed save, so the
 steps now wait for the restarted node itself.
 
+## An upgrade of 8+2 stripes under load
+
+No test had covered this. The rolling upgrade had three volumes per site, the migration test had seven and no load, and `bench faults --upgrade-from` stops the whole cluster.
+None opened a stripe of 1c2dda9 either, since the fixtures have one volume per site. `TestRollingUpgradeOfStripesUnderLoad` and `TestStripesOfVersion3AreKeptAndAMountOfVersion4ReadsThem` now do, and found nothing.
+
+One run also had the history checker. 846fced created three sites 80 to 250 ms apart, each with three meta nodes and 11 volumes, and saved 30 frames of 13 MB.
+Its `bench faults record --load 0.5` then ran on one mount of each build per site, beside a new frame of 4 MiB per site every 6 s. All 42 servers were restarted into cc57dc0e by
+[the manual's steps](../docs/deployment.md#upgrades), and the load went on for 40 s after the raise. Everything shared four saturated cores.
+
+| | |
+| --- | --- |
+| The restarts; from the last to cluster version 5 | 244 s; 24 s |
+| Operations; of unknown outcome; violations, by the checkers of both builds | 53,279; 0; 0. No interval permitted an error |
+| The slowest read; save; publish | 5.8; 12.1; 2.9 s |
+| 153 frames, 906 MB, read at every site by mounts with empty caches | All had their SHA-256 |
+| `fsck` | No problem in 2,198 files |
+
+The run injected no other fault, and did not wait for the end of the migration to placement groups.
+
 ## The policy that a client gets
 
 Mounts of 0.1.0 parse the policy text and refuse unknown keys, and a subtree certificate must not learn of other shows.

@@ -28,9 +28,9 @@ const (
 )
 
 // publishFrame saves a frame, appends its path to a list and renames a manifest into place. It adds them to saved.
-func publishFrame(c *harness.Cluster, site string, number int, saved harness.Contents) error {
+func publishFrame(c *harness.Cluster, site string, number, frameSize int, saved harness.Contents) error {
 	framePath, listPath, manifestPath := fmt.Sprintf("%s/%d.exr", site, number), site+"/list", site+"/manifest"
-	saved[framePath], saved[manifestPath] = coretest.GenerateData(2*core.MaxInlineSize), []byte(framePath)
+	saved[framePath], saved[manifestPath] = coretest.GenerateData(frameSize), []byte(framePath)
 	saved[listPath] = append(saved[listPath], framePath...)
 	return errors.Join(
 		os.WriteFile(c.GetPath(site, framePath), saved[framePath], 0o644),
@@ -48,14 +48,14 @@ func readLatestFrame(c *harness.Cluster, site, publisher string) error {
 	return err
 }
 
-// startLoad makes each site publish frames and read those of the next site. The returned
+// startLoad makes each site publish frames of frameSize bytes and read those of the next site. The returned
 // function ends that, and requires that no call failed and that every site shows every save.
-func startLoad(t *testing.T, c *harness.Cluster, sites ...string) (finish func()) {
+func startLoad(t *testing.T, c *harness.Cluster, frameSize int, sites ...string) (finish func()) {
 	savedBySite := map[string]harness.Contents{}
 	for _, site := range sites {
 		savedBySite[site] = harness.Contents{}
 		require.NoError(t, os.Mkdir(c.GetPath(site, site), 0o755))
-		require.NoError(t, publishFrame(c, site, 0, savedBySite[site]))
+		require.NoError(t, publishFrame(c, site, 0, frameSize, savedBySite[site]))
 		requireContents(t, c, savedBySite[site])
 	}
 	c.Run(t, "owner", c.GetPath(sites[0], sites[0]), sites[1]) // The first site's saves are forwarded.
@@ -66,7 +66,7 @@ func startLoad(t *testing.T, c *harness.Cluster, sites ...string) (finish func()
 			ticks := time.Tick(publishInterval)
 			for number := 1; err == nil && !isStopped.Load(); number++ {
 				<-ticks
-				err = errors.Join(publishFrame(c, site, number, savedBySite[site]), readLatestFrame(c, site, sites[(index+1)%len(sites)]))
+				err = errors.Join(publishFrame(c, site, number, frameSize, savedBySite[site]), readLatestFrame(c, site, sites[(index+1)%len(sites)]))
 			}
 			return err
 		})
@@ -108,7 +108,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	c := startReleaseCluster(t, release, 3, 3, "lon", "van")
 	populateCluster(t, c.release, release)
 	restartProcess(t, c.Cluster, "lon-mount-1") // The mount of van remains that of the release.
-	finishLoad := startLoad(t, c.Cluster, "lon", "van")
+	finishLoad := startLoad(t, c.Cluster, 2*core.MaxInlineSize, "lon", "van")
 
 	names := listNodeNames(c.Cluster)
 	lastName := names[len(names)-1]
