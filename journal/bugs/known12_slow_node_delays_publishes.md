@@ -9,6 +9,6 @@
 - **Tests.** `starved_leader_keeps_its_role.py` and `TestTickMeter`.
 - **Cost.** A field of the Raft health message. A node of an earlier release does not send it, and is no successor.
 - **Open.** In three other runs, side by side at a load average of up to 730 on 32 cores, it took 12 to 16 s. The cause was not traced; probably no voter had the CPU to take over.
-  So the script of this name stays marked as expected to fail, although it passes on a machine with spare CPU. Its arguments select other slow and dead nodes.
+  The script of this name passed wherever CPU was spare, so it now also lets the followers run for only a third of the time. The longest publish then took 9.1 s. Its arguments select other slow and dead nodes.
 - **Later runs.** One each, on four cores: the longest publish took 2.3 s with a starved leader, 1.0 s with its disk stalled, and 0.3 s with a dead volume at a striped site.
   On two cores it took 0.8 s with the leader's disk stalled, 1.7 s with a follower's, and 1.2 s with a slow one. So the manual no longer excuses a stalled disk.

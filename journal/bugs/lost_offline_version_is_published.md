@@ -7,4 +7,5 @@
 - **Test:** `test/cases/scripts/lost_offline_version_is_published.py`, `TestRecordWithALostChunkIsImportedWithItsSuccessors`.
 - **Cost:** The changes after a lost version reach the other sites only when the backlog before its replacement has drained. One import can have 16 MiB.
 - **Open:** A longer range is split, so the version shows until the rest arrives: `lost_offline_version_shows_during_long_import.py`, expected to fail.
+  At 300 Mbit/s the script no longer saw that interval. At 50 Mbit/s it lasts 2.7 s.
   Two designs were not built. One transaction of any size would stall the importing site. Showing the previous version meanwhile would give a manifest an old frame.

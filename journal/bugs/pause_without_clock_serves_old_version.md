@@ -6,4 +6,5 @@
 - **Cause.** A meta node stops waiting for a delegation after 0.26 s, and its holder measures that lease with its own clocks.
 - **Why it stays open.** A holder that notices no pause answers without a message, so the writer would have to wait for it without limit, even if it is dead.
   The only other way is a round trip for each lookup, which removes delegations. Opens that began after the mount had resumed were correct in the one run that tried them.
-- **Test.** The script, expected to fail. Its control, whose clocks show the pause, holds.
+- **Test.** The script, expected to fail. Its control, whose clocks show the pause, holds. Only 4 of 7 attempts showed the old version, so it makes up to eight.
+  Cutting the mount off, to delay the recall, did not raise that share.

@@ -2,9 +2,11 @@
 # Expected to fail.
 """B3, G5, G16: with one slow, stalled or erased node at lon, a publish takes over 5 s or fails.
 
-Arguments select the faults; see FAULTS. The default makes three attempts, because an election can end the starvation.
+Arguments select the faults; see FAULTS. The default starves the leader, and leaves the other voters too little CPU to succeed it.
+It makes three attempts, because an election can end the starvation.
 With --control no fault is injected."""
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from storage_helpers import *
 from meta_helpers import *
 
@@ -49,6 +51,23 @@ def prepare_throttling(cluster, is_leader, stop_duration, run_duration):
 
 
 @contextlib.contextmanager
+def prepare_starved_voters(cluster):
+    """The followers run for a third of the time, in intervals that are too short to delay a publish by themselves."""
+    leader = get_leader(cluster, "lon")
+    follower_pids = [node["pid"] for name, node in cluster.list_nodes().items() if name.startswith("lon-meta-") and name != leader]
+
+    def throttle_followers(deadline):
+        while time.monotonic() < deadline:
+            for signal_number, duration in (signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.1):
+                for pid in follower_pids:
+                    os.kill(pid, signal_number)
+                time.sleep(duration)
+
+    with prepare_throttling(cluster, True, 0.6, 0.01) as throttle_leader, ThreadPoolExecutor() as pool:
+        yield lambda deadline: [task.result() for task in [pool.submit(throttle, deadline) for throttle in (throttle_leader, throttle_followers)]]
+
+
+@contextlib.contextmanager
 def prepare_volume_loss(cluster, verb):
     def inject_fault(deadline):
         cluster.run_dev(verb, "lon-volume-2")
@@ -77,6 +96,7 @@ FAULTS = dict(
     slow_leader_disk=lambda cluster: prepare_disk_stalls(cluster, True, 0.6),
     slow_follower_disk=lambda cluster: prepare_disk_stalls(cluster, False, 0.6),
     starved_leader=lambda cluster: prepare_throttling(cluster, True, 0.6, 0.01),
+    starved_voters=prepare_starved_voters,
     starved_follower=lambda cluster: prepare_throttling(cluster, False, 0.35, 0.01),
     dead_striped_volume=lambda cluster: prepare_volume_loss(cluster, "kill"),
     paused_striped_volume=lambda cluster: prepare_volume_loss(cluster, "pause"),
@@ -125,7 +145,7 @@ def measure_publishes(fault):
 
 
 def check_publishes():
-    for fault in [argument for argument in sys.argv[1:] if argument != "--control"] or ["starved_leader"] * 3:
+    for fault in [argument for argument in sys.argv[1:] if argument != "--control"] or ["starved_voters"] * 3:
         latency, count, errors = measure_publishes(fault)
         print(result := f"{fault}: the longest of {count} publishes took {latency:.1f} s; errors: {sorted(set(errors))}", flush=True)
         check_promise(latency <= 5 and not errors, result)

@@ -6,8 +6,8 @@ second save blocks the drain, and while it imports the notes after van has saved
 from operator_helpers import *
 
 
-def check_lost_version(note_count=20):
-    with Cluster(mount_count=1, meta_nodes=1, volume_nodes=2, bandwidth=f"{note_count // 2}Mbit/s", **TWO_SITES) as cluster:
+def check_lost_version(note_count=20, bandwidth="10Mbit/s"):
+    with Cluster(mount_count=1, meta_nodes=1, volume_nodes=2, bandwidth=bandwidth, **TWO_SITES) as cluster:
         shot, volumes = cluster.get_mount("van") + "/shot", list_node_names(cluster, "van", "volume")
         frames = write_frames(shot, 1)
         (name,) = frames

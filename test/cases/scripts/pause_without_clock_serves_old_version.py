@@ -29,7 +29,7 @@ def check_pause():
     with ThreadPoolExecutor(8) as pool, Cluster(sites=["lon"], round_trip_ms=dict(lon=dict(bucket=2))) as cluster:
         path, other_path = (cluster.get_mount("lon", index) + "/texture" for index in (1, 2))
         pid = cluster.list_nodes()["lon-mount-1"]["pid"]
-        for attempt in range(1, 4):
+        for attempt in range(1, 9):  # About half miss, since the opens must fall within the rest of a lease of 0.25 s.
             write_file(other_path, b"old")
             deadline = time.monotonic() + 7  # A file is delegated once it has been unchanged for 5 s.
             while time.monotonic() < deadline:
