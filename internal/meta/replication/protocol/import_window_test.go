@@ -69,8 +69,8 @@ func TestCatchUpKeepsTheRaftLogShortAndBusy(t *testing.T) {
 			}
 			require.LessOrEqual(t, log.longestWait, log.commitDuration+2*maxImportWork)
 			// Each round of a commit and its application imports about maxImportWork.
-			roundCount := recordCount * log.applyDuration / maxImportWork
-			require.LessOrEqual(t, e.uptime, roundCount*(log.commitDuration+maxImportWork)*9/8)
+			roundCount := int(recordCount * log.applyDuration / maxImportWork)
+			require.LessOrEqual(t, e.uptime, time.Duration(roundCount)*(log.commitDuration+maxImportWork)*9/8)
 		})
 	}
 }

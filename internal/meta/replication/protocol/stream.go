@@ -112,7 +112,7 @@ func (e *Engine) proposeImports() (hasProposed bool) {
 		if len(records) == 0 {
 			break
 		}
-		removeImport := e.importWindow.addImport(inboxSize-e.sumInboxSizes())
+		removeImport := e.importWindow.addImport(inboxSize - e.sumInboxSizes())
 		hasProposed = true
 		command := &pb.Command{Step: &pb.Command_Import{Import: &pb.ImportCommand{Records: core.PackRecords(records)}}}
 		e.proposeCommand(command, func(result *namespace.Result, err error) {
