@@ -57,8 +57,12 @@ func (d *BacklogDrainer) RunAsLeader(ctx context.Context) {
 
 func (d *BacklogDrainer) isCaughtUp() bool {
 	peers := d.options.GetPeerStatus()
+	if len(peers) == 0 { // A new leader also has no status of its peers.
+		status, err := namespace.ReadView(d.options.View, (*namespace.View).GetStatus)
+		return err == nil && status.ActiveSites.Len() == 1
+	}
 	isAhead := func(peer *pb.PeerStatus) bool { return peer.GetReachable() && peer.GetBacklogRecords() > maxImportLag }
-	return len(peers) == 0 || slices.ContainsFunc(peers, (*pb.PeerStatus).GetReachable) && !slices.ContainsFunc(peers, isAhead)
+	return slices.ContainsFunc(peers, (*pb.PeerStatus).GetReachable) && !slices.ContainsFunc(peers, isAhead)
 }
 
 // drainBacklog tries each chunk once. A failure withholds the later records, but their chunks are still copied.
