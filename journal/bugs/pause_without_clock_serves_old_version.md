@@ -6,5 +6,6 @@
 - **Cause.** A meta node stops waiting for a delegation after 0.26 s, and its holder measures that lease with its own clocks.
 - **Why it stays open.** A holder that notices no pause answers without a message, so the writer would have to wait for it without limit, even if it is dead.
   The only other way is a round trip for each lookup, which removes delegations. Opens that began after the mount had resumed were correct in the one run that tried them.
-- **Test.** The script, expected to fail. Its control, whose clocks show the pause, holds. Only 4 of 7 attempts showed the old version, so it makes up to eight.
-  Cutting the mount off, to delay the recall, did not raise that share.
+- **Test.** The script, expected to fail. Its control, whose clocks show the pause, holds.
+  It had only one or two real attempts, because each set the mount's clock back, so the next file looked too new for a delegation.
+  It now makes eight, on files that are all saved first. On saturated cores 5 of 6 runs showed the old version; a slow mount outlasts its lease.

@@ -27,11 +27,14 @@ def set_clock_lag(pid, seconds):
 
 def check_pause():
     with ThreadPoolExecutor(8) as pool, Cluster(sites=["lon"], round_trip_ms=dict(lon=dict(bucket=2))) as cluster:
-        path, other_path = (cluster.get_mount("lon", index) + "/texture" for index in (1, 2))
         pid = cluster.list_nodes()["lon-mount-1"]["pid"]
-        for attempt in range(1, 9):  # About half miss, since the opens must fall within the rest of a lease of 0.25 s.
-            write_file(other_path, b"old")
-            deadline = time.monotonic() + 7  # A file is delegated once it has been unchanged for 5 s.
+        attempts = range(1, 9)  # One can miss, since its opens must fall within the rest of a lease of 0.25 s.
+        for attempt in attempts:
+            write_file(f"{cluster.get_mount('lon', 2)}/texture{attempt}", b"old")
+        time.sleep(6)  # A file is delegated once it has been unchanged for 5 s by the mount's clock, which each attempt sets back.
+        for attempt in attempts:
+            path, other_path = (f"{cluster.get_mount('lon', index)}/texture{attempt}" for index in (1, 2))
+            deadline = time.monotonic() + 1
             while time.monotonic() < deadline:
                 read_file(path)
             os.kill(pid, signal.SIGSTOP)
