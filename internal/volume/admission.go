@@ -37,7 +37,7 @@ func (s *server) runAdmission(ctx context.Context) {
 		if !s.admission.isDiskAccepted.Load() {
 			s.admitDisk(ctx)
 		}
-		if s.network.bucket != nil {
+		if s.network.Bucket != nil {
 			_ = s.admitBucket(ctx) // The meta nodes report a foreign bucket, and its client an unreachable one.
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -74,13 +75,13 @@ func callWithParts(ctx context.Context, batch *pb.ChunkBatch, indexesByPeer map[
 // fetchBatch sets the InlineData of the chunks that are cached, that are being fetched, or that their nearest
 // reachable site delivers. Reads join the returned fetches, which the caller removes once it has stored the chunks.
 func (s *server) fetchBatch(ctx context.Context, batch *pb.ChunkBatch) map[*pb.Chunk]*fetch {
-	sources := s.network.sortByDelay(s.network.getReachableLocations().Without(core.LocationBucket), 0, inbound)
+	sources := s.network.SortByDelay(s.network.GetReachableLocations().Without(core.LocationBucket), 0, wan.Inbound)
 	priority := &transferPriority{urgentClass: batch.GetTrafficClass()}
 	fetchByChunk, indexesByPeer := map[*pb.Chunk]*fetch{}, map[*peers.Peer][]int{}
 	var joinedReads sync.WaitGroup
 	defer joinedReads.Wait()
 	for index, chunk := range batch.GetChunks() {
-		r, source := newChunkRange(chunk, 0, batch.GetTrafficClass()), s.network.findBatchSource(chunk, sources)
+		r, source := newChunkRange(chunk, 0, batch.GetTrafficClass()), s.findBatchSource(chunk, sources)
 		if source == nil || len(chunk.GetInlineData()) > 0 {
 			continue
 		}
@@ -102,9 +103,9 @@ func (s *server) fetchBatch(ctx context.Context, batch *pb.ChunkBatch) map[*pb.C
 }
 
 // findBatchSource returns the primary of chunk at the first of sites that has it, or nil.
-func (n *network) findBatchSource(chunk *pb.Chunk, sites []core.Location) *peers.Peer {
+func (s *server) findBatchSource(chunk *pb.Chunk, sites []core.Location) *peers.Peer {
 	if index := slices.IndexFunc(sites, core.GetLocations(chunk).Contains); index >= 0 {
-		return n.FindPrimary(core.SiteID(sites[index]), chunk.GetId())
+		return s.network.FindPrimary(core.SiteID(sites[index]), chunk.GetId())
 	}
 	return nil
 }
@@ -112,14 +113,14 @@ func (n *network) findBatchSource(chunk *pb.Chunk, sites []core.Location) *peers
 // readBatch completes the fetch of each chunk of batch, without a result unless peer delivers it intact.
 func (s *server) readBatch(ctx context.Context, peer *peers.Peer, batch *pb.ChunkBatch, fetchByChunk map[*pb.Chunk]*fetch) error {
 	source, byteCount := peer.Node.Site.Location(), getBatchSize(batch)
-	defer s.network.beginTransfer(source, inbound, byteCount)()
+	defer s.network.BeginTransfer(source, wan.Inbound, byteCount)()
 	client, release := peer.Bulk.Acquire(byteCount)
 	defer release()
 	// The sender's pacer identifies a batch by its first chunk.
-	go s.network.forwardPromotions(ctx, route{source, peer, scopeSite}, fetchByChunk[batch.Chunks[0]], batch.GetTrafficClass())
+	go s.forwardPromotions(ctx, wan.Route{Location: source, Peer: peer, Scope: scopeSite}, fetchByChunk[batch.Chunks[0]], batch.GetTrafficClass())
 	response, err := client.ReadBatch(ctx, batch)
 	if len(response.GetContents()) == len(batch.GetChunks()) {
-		s.network.countBytes(source, inbound, batch.GetTrafficClass(), byteCount)
+		s.network.CountBytes(source, wan.Inbound, batch.GetTrafficClass(), byteCount)
 		for index, chunk := range batch.GetChunks() {
 			if content, err := newChunkCopy(chunk, store.Stamp{}, response.Contents[index]); err == nil {
 				chunk.InlineData, fetchByChunk[chunk].blocks = content.Data, content.Blocks
@@ -163,7 +164,7 @@ func (s *server) ReadBatch(ctx context.Context, batch *pb.ChunkBatch) (*pb.ReadB
 		return nil, err
 	}
 	caller, firstID := transport.GetPeerIdentity(ctx).Site.Location(), core.ChunkID(batch.Chunks[0].GetId())
-	if err := s.network.acquirePieces(ctx, caller, batch.GetTrafficClass(), firstID, getBatchSize(batch)); err != nil {
+	if err := s.network.AcquirePieces(ctx, caller, batch.GetTrafficClass(), firstID, getBatchSize(batch)); err != nil {
 		return nil, err
 	}
 	response := &pb.ReadBatchResponse{}

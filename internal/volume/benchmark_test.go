@@ -112,12 +112,12 @@ func BenchmarkRebalancingScan(b *testing.B) {
 	const copyCount = 20 * sweepBatchSize
 	c := startCluster(b, clusterOptions{siteCount: 1, volumeCount: 12})
 	s := c.servers["lon-volume-1"]
-	placer := s.network.NewPlacer(s.isUnavailable)
+	placer := s.network.NewPlacer(s.network.IsUnavailable)
 	var writers errgroup.Group
 	writers.SetLimit(256)
 	for storedCount := 0; storedCount < copyCount; {
 		chunk := newTestChunk(1)
-		if holders := placer.SelectHolders(chunk.GetId(), stripe.Layout{}); slices.ContainsFunc(holders, s.network.isSelf) {
+		if holders := placer.SelectHolders(chunk.GetId(), stripe.Layout{}); slices.ContainsFunc(holders, s.network.IsSelf) {
 			storedCount++
 			writers.Go(func() error { return c.trySave(b.Context(), chunk) })
 		}

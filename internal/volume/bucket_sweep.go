@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -18,17 +19,17 @@ const (
 
 // runBucketSweeps sweeps periodically, and at once after a new residency rule.
 func (s *server) runBucketSweeps(ctx context.Context) {
-	if s.network.bucket == nil {
+	if s.network.Bucket == nil {
 		return
 	}
 	nextTime, retryTime := time.Now().Add(minBucketSweepPause), time.Now()
-	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
-		start, document := time.Now(), s.network.siteState.Load().GetPolicy()
+	core.RunPeriodically(ctx, wan.HeartbeatInterval/2, func() {
+		start, document := time.Now(), s.network.GetSiteState().GetPolicy()
 		hasNewRule := document.GetResidencyRevision() > s.bucketSweptPolicyRevision.Load()
 		if start.Before(retryTime) || start.Before(nextTime) && !hasNewRule {
 			return
 		}
-		err := s.network.callUnlessDown(ctx, route{location: core.LocationBucket}, func(ctx context.Context) error {
+		err := s.network.CallUnlessDown(ctx, wan.Route{Location: core.LocationBucket}, func(ctx context.Context) error {
 			if hasNewRule {
 				if err := s.deleteTemporaryCopies(ctx); err != nil {
 					return err
@@ -49,7 +50,7 @@ func (s *server) runBucketSweeps(ctx context.Context) {
 // deleteTemporaryCopies deletes those of the objects that the namespace no longer needs in the bucket.
 // It fails while such a source exists, because a delayed request could still copy it.
 func (s *server) deleteTemporaryCopies(ctx context.Context) error {
-	for _, temporary := range s.network.bucket.ListTemporaryCopies() {
+	for _, temporary := range s.network.Bucket.ListTemporaryCopies() {
 		stamp := encodeObjectStamp(temporary.Source, 0)
 		stamp.Cached = true // A listed copy then counts as forbidden too.
 		statuses, err := s.checkChunks(ctx, core.LocationBucket, []*pb.ChunkStamp{stamp})
@@ -59,10 +60,10 @@ func (s *server) deleteTemporaryCopies(ctx context.Context) error {
 		if statuses[0] == pb.ChunkStatus_CHUNK_STATUS_NEEDED {
 			continue
 		}
-		if _, err := s.network.bucket.GetChunkInfo(ctx, temporary.Source); core.GetKind(err) != core.KindChunkMissing {
+		if _, err := s.network.Bucket.GetChunkInfo(ctx, temporary.Source); core.GetKind(err) != core.KindChunkMissing {
 			return cmp.Or(err, core.Errorf(core.KindWouldBlock, "a delayed request may copy object %v until it is deleted", temporary.Source))
 		}
-		if err := s.network.bucket.DeleteChunks(ctx, []s3.ObjectKey{temporary.Destination}); err != nil {
+		if err := s.network.Bucket.DeleteChunks(ctx, []s3.ObjectKey{temporary.Destination}); err != nil {
 			return err
 		}
 	}
@@ -71,8 +72,8 @@ func (s *server) deleteTemporaryCopies(ctx context.Context) error {
 
 // getBucketShards returns this volume's share of the shards. They are adjacent, so one listing covers them.
 func (s *server) getBucketShards() (firstShard, endShard int) {
-	volumes := slices.DeleteFunc(s.network.List(s.node.Site), s.isLost)
-	index := slices.IndexFunc(volumes, s.network.isSelf)
+	volumes := slices.DeleteFunc(s.network.List(s.node.Site), s.network.IsLost)
+	index := slices.IndexFunc(volumes, s.network.IsSelf)
 	if index < 0 {
 		return 0, 0
 	}
@@ -88,7 +89,7 @@ type bucketSweepCursor struct {
 
 // sweepBucket deletes the orphaned objects of this volume's shards. It resumes after an error, unless they or the residency rules have changed.
 func (s *server) sweepBucket(ctx context.Context) error {
-	start, cursor := bucketSweepCursor{residencyRevision: s.network.siteState.Load().GetPolicy().GetResidencyRevision()}, &s.sweeps.bucket
+	start, cursor := bucketSweepCursor{residencyRevision: s.network.GetSiteState().GetPolicy().GetResidencyRevision()}, &s.sweeps.bucket
 	if start.firstShard, start.endShard = s.getBucketShards(); start != (bucketSweepCursor{cursor.firstShard, cursor.endShard, cursor.residencyRevision, nil}) {
 		*cursor = start
 	}
@@ -100,7 +101,7 @@ func (s *server) sweepBucket(ctx context.Context) error {
 		}
 		return err
 	}
-	for key, err := range s.network.bucket.ListChunksAfter(ctx, cursor.firstShard, cursor.endShard, cursor.after) {
+	for key, err := range s.network.Bucket.ListChunksAfter(ctx, cursor.firstShard, cursor.endShard, cursor.after) {
 		if err != nil || len(keys) == sweepBatchSize {
 			if err := cmp.Or(collectKeys(), err); err != nil {
 				return err
@@ -140,12 +141,12 @@ func (s *server) collectObjects(ctx context.Context, keys []s3.ObjectKey) error 
 // S3 cannot make a deletion conditional on the stamp. So the object must be garbage,
 // in one snapshot, both under its lease and as a copier could rewrite it, without one.
 func (s *server) collectObject(ctx context.Context, key s3.ObjectKey) error {
-	info, err := s.network.bucket.GetChunkInfo(ctx, key)
+	info, err := s.network.Bucket.GetChunkInfo(ctx, key)
 	if core.GetKind(err) == core.KindChunkMissing {
 		return s.collectHiddenVersions(ctx, key)
 	}
 	isRetiredWriter := func(site *pb.SiteInfo) bool { return site.GetRetired() && core.SiteID(site.GetId()) == info.Site }
-	if err != nil || info.Site != s.node.Site && !slices.ContainsFunc(s.network.siteState.Load().GetSites(), isRetiredWriter) {
+	if err != nil || info.Site != s.node.Site && !slices.ContainsFunc(s.network.GetSiteState().GetSites(), isRetiredWriter) {
 		return err
 	}
 	statuses, err := s.checkChunksForDeletion(ctx, core.LocationBucket, []*pb.ChunkStamp{encodeObjectStamp(key, info.Lease), encodeObjectStamp(key, 0)})
@@ -153,7 +154,7 @@ func (s *server) collectObject(ctx context.Context, key s3.ObjectKey) error {
 		return err
 	}
 	maintainedChunks.WithLabelValues("collected_from_bucket").Inc()
-	return s.network.bucket.DeleteChunks(ctx, []s3.ObjectKey{key})
+	return s.network.Bucket.DeleteChunks(ctx, []s3.ObjectKey{key})
 }
 
 // collectHiddenVersions completes a deletion that left only a delete marker.
@@ -162,5 +163,5 @@ func (s *server) collectHiddenVersions(ctx context.Context, key s3.ObjectKey) er
 	if err != nil || !isGarbage(statuses[0]) {
 		return err
 	}
-	return s.network.bucket.DeleteHiddenVersions(ctx, key.String())
+	return s.network.Bucket.DeleteHiddenVersions(ctx, key.String())
 }

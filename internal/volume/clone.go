@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -58,8 +59,8 @@ func (s *server) listCloneLocations(request *pb.CloneChunkRequest) []core.Locati
 	if request.GetClone().GetSiteOnly() {
 		return locations
 	}
-	holders &= s.network.getSaveLocations() & s.network.getReachableLocations()
-	return append(locations, s.network.sortByDelay(holders, core.LocationSet(request.GetClone().GetPreferredLocations()), outbound)...)
+	holders &= s.network.GetSaveLocations() & s.network.GetReachableLocations()
+	return append(locations, s.network.SortByDelay(holders, core.LocationSet(request.GetClone().GetPreferredLocations()), wan.Outbound)...)
 }
 
 // cloneDurably returns once as many locations have the clone as a save needs. The other preferred sites
@@ -114,18 +115,18 @@ func (s *server) cloneAtLocation(ctx context.Context, request *pb.CloneChunkRequ
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go core.RunPeriodically(ctx, silenceCheckInterval, func() {
-		if !s.network.isReachable(location) {
+		if !s.network.IsReachable(location) {
 			cancel()
 		}
 	})
 	clone := request.GetClone().GetChunk()
-	routes := s.network.listDirectRoutes([]core.Location{location}, request.GetSource().GetId())
-	_, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (struct{}, error) {
-		if r.peer != nil {
-			return struct{}{}, forwardClone(ctx, r.peer, request, scopeSite)
+	routes := s.network.ListDirectRoutes([]core.Location{location}, request.GetSource().GetId())
+	_, err := wan.HedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r wan.Route) (struct{}, error) {
+		if r.Peer != nil {
+			return struct{}{}, forwardClone(ctx, r.Peer, request, scopeSite)
 		}
 		object := newInfo(clone, store.Stamp{}, stripe.Fragment{}).DescribeChunk()
-		isVerified, err := s.network.bucket.CloneChunk(ctx, request.GetSource(), object, s3.ObjectInfo{Lease: getCloneStamp(request).Lease, Site: s.node.Site})
+		isVerified, err := s.network.Bucket.CloneChunk(ctx, request.GetSource(), object, s3.ObjectInfo{Lease: getCloneStamp(request).Lease, Site: s.node.Site})
 		if err == nil && !isVerified {
 			err = s.verifyObject(ctx, object, classDemand)
 		}
@@ -167,7 +168,7 @@ func (s *server) linkInSite(ctx context.Context, request *pb.CloneChunkRequest) 
 	var links errgroup.Group
 	for _, peer := range volumes[:getCopyCount(volumes)] {
 		links.Go(func() error {
-			if s.network.isSelf(peer) {
+			if s.network.IsSelf(peer) {
 				return s.linkOnDisk(ctx, request)
 			}
 			ctx, cancel := peer.CancelOnSilence(ctx)

@@ -31,6 +31,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/transport/transporttest"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -209,7 +210,7 @@ func (c *testCluster) waitForHeartbeats() {
 		isConnected := true
 		for _, s := range c.servers {
 			for location := range c.Config().GetLocations().All() {
-				for _, monitor := range s.network.listMonitors(location) {
+				for _, monitor := range s.network.ListMonitors(location) {
 					monitor.StartProbe()
 					isConnected = isConnected && monitor.HasRoundTripSamples() && !monitor.IsSuspected()
 				}
@@ -241,7 +242,7 @@ func (c *testCluster) setSiteState(state *pb.SiteState) {
 	c.meta.state = state
 	c.meta.mutex.Unlock()
 	for _, s := range c.servers {
-		c.waitUntil("site state", func() bool { return s.network.siteState.Load() == state })
+		c.waitUntil("site state", func() bool { return s.network.GetSiteState() == state })
 	}
 }
 
@@ -320,7 +321,7 @@ func (c *testCluster) rankVolumes(site core.Location, chunk testChunk) (names []
 func (c *testCluster) getReceivedBytes(site, source core.Location) (byteCount int) {
 	for _, s := range c.servers {
 		if s.location == site {
-			byteCount += int(s.network.links[source][inbound].byteCount.Load())
+			byteCount += int(s.network.GetLink(source, wan.Inbound).TransferredBytes.Load())
 		}
 	}
 	return byteCount

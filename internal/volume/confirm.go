@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -153,7 +154,7 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 	}
 	inScope := core.NewLocationSet(s.location)
 	if request.GetScope() < scopeSite {
-		inScope |= s.network.getRemoteLocations()
+		inScope |= s.network.GetRemoteLocations()
 	}
 	indexesByLocation := map[core.Location][]int{}
 	for index, chunk := range c.chunks {
@@ -201,7 +202,7 @@ func isObjectVerification(request *pb.ConfirmChunksRequest) bool {
 func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes []int, location core.Location, request *pb.ConfirmChunksRequest) error {
 	if request.GetRequiredLocationCount() > 0 { // A holder can answer its probes and still not answer this request.
 		var cancel context.CancelFunc
-		saveTimeout := time.Duration(s.network.endpoint.Config().SaveTimeout)
+		saveTimeout := time.Duration(s.endpoint.Config().SaveTimeout)
 		ctx, cancel = context.WithTimeoutCause(ctx, max(core.RemoteTimeout, saveTimeout-holderTimeoutMargin), errHolderStalled)
 		defer cancel()
 		ctx, cancel = c.bucketProgress.WithIdleTimeout(ctx, max(core.RemoteTimeout, saveTimeout/holderTimeoutDivisor), errHolderStalled)
@@ -214,12 +215,12 @@ func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes [
 	if c.verify && !c.checksumInBucket && location == core.LocationBucket {
 		relaySites = 0 // Verifying an object downloads it.
 	}
-	routes := s.network.listRoutes([]core.Location{location}, c.chunks[indexes[0]].GetId(), relaySites)
-	response, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (*pb.ConfirmChunksResponse, error) {
-		if r.peer == nil {
-			return s.confirmInBucket(ctx, c.newRequest(indexes, location, r.scope), request.GetRequiredLocationCount() > 0, &c.bucketProgress)
+	routes := s.network.ListRoutes([]core.Location{location}, c.chunks[indexes[0]].GetId(), relaySites)
+	response, err := wan.HedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r wan.Route) (*pb.ConfirmChunksResponse, error) {
+		if r.Peer == nil {
+			return s.confirmInBucket(ctx, c.newRequest(indexes, location, r.Scope), request.GetRequiredLocationCount() > 0, &c.bucketProgress)
 		}
-		return volumeclient.ConfirmChunks(ctx, r.peer.Control, c.newRequest(indexes, location, r.scope))
+		return volumeclient.ConfirmChunks(ctx, r.Peer.Control, c.newRequest(indexes, location, r.Scope))
 	})
 	if err != nil && errors.Is(context.Cause(ctx), errHolderStalled) {
 		c.markStalled(location)
@@ -230,7 +231,7 @@ func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes [
 
 // verifyThroughReader has c.bucketReader verify the objects, whose bytes may not enter this site.
 func (s *server) verifyThroughReader(ctx context.Context, c *confirmation, indexes []int) error {
-	if !s.network.getRemoteLocations().Without(core.LocationBucket).Contains(c.bucketReader.Location()) {
+	if !s.network.GetRemoteLocations().Without(core.LocationBucket).Contains(c.bucketReader.Location()) {
 		return core.Errorf(core.KindInvalid, "bucket_reader_site %d is not another site", c.bucketReader)
 	}
 	type answer struct {
@@ -284,7 +285,7 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, request *pb.ConfirmChunksRequest, progress *core.Progress) error {
 	mayDownload := request.GetVerify() // A relay may not.
 	if request.GetChecksumInBucket() && (chunk.GetLength() >= volumeclient.MinBucketChecksumSize || !mayDownload) {
-		if isVerified, err := s.network.bucket.VerifyChunk(ctx, chunk, s.node.Site, progress); isVerified || err != nil {
+		if isVerified, err := s.network.Bucket.VerifyChunk(ctx, chunk, s.node.Site, progress); isVerified || err != nil {
 			return err
 		}
 	}
@@ -301,16 +302,16 @@ func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, request *pb.C
 		}
 		return s.verifyObject(ctx, chunk, classRepair)
 	}
-	if err := s.network.bucket.CheckChunk(ctx, chunk); err != nil || !chunk.GetArchived() {
+	if err := s.network.Bucket.CheckChunk(ctx, chunk); err != nil || !chunk.GetArchived() {
 		return err
 	}
-	return s.network.bucket.CheckStoredChecksum(ctx, chunk)
+	return s.network.Bucket.CheckStoredChecksum(ctx, chunk)
 }
 
 // verifyObject downloads the bucket's copy of chunk and checks its checksums.
 func (s *server) verifyObject(ctx context.Context, chunk *pb.Chunk, class pb.TrafficClass) (err error) {
 	for r := newChunkRange(chunk, 0, class); err == nil && r.length > 0; r = r.skipBytes(volumeclient.PieceSize) {
-		_, err = s.network.readPiece(ctx, route{location: core.LocationBucket}, r.limitLength(volumeclient.PieceSize))
+		_, err = s.network.ReadPiece(ctx, wan.Route{Location: core.LocationBucket}, r.limitLength(volumeclient.PieceSize).getRemoteRange())
 	}
 	return err
 }
@@ -338,7 +339,7 @@ func (c *confirmation) selectUnconfirmed(indexes []int, location core.Location) 
 // its expected holders first. The first round normally confirms all chunks.
 func (s *server) askSiteVolumes(ctx context.Context, c *confirmation, indexes []int) {
 	c.remainingVolumes, c.roundSizes = map[int][]*peers.Peer{}, map[int]int{}
-	siteLayout, placer := s.getSaveLayout(core.MaxChunkSize), s.network.NewPlacer(s.isUnavailable)
+	siteLayout, placer := s.getSaveLayout(core.MaxChunkSize), s.network.NewPlacer(s.network.IsUnavailable)
 	for _, index := range indexes {
 		chunk := c.chunks[index]
 		volumes, layout := s.network.RankByHealth(s.node.Site, chunk.GetId()), siteLayout.ForChunk(int(chunk.GetLength()))

@@ -19,7 +19,7 @@ import (
 
 func TestConfirmationAsksALaggingVolumeInALaterRound(t *testing.T) {
 	network := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2}).servers["lon-volume-1"].network
-	site := network.node.Site
+	site := core.SiteID(lon)
 	network.AdoptLagReport(site, []string{"lon-volume-2"})
 	own, lagging := network.Find(site, "lon-volume-1"), network.Find(site, "lon-volume-2")
 	c := &confirmation{locations: []uint64{0}, remainingVolumes: map[int][]*peers.Peer{0: {own, lagging}}, roundSizes: map[int]int{0: 2}}

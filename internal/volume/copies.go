@@ -15,13 +15,11 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 type chunkCopy = store.Copy
-
-// errAbandoned ends a hedged attempt that starts after its caller has released the data.
-var errAbandoned = core.Errorf(core.KindCanceled, "the copy is no longer needed")
 
 func newInfo(chunk *pb.Chunk, stamp store.Stamp, fragment stripe.Fragment) store.Info {
 	return store.Info{ID: core.ChunkID(chunk.GetId()), Length: chunk.GetLength(), Checksum: chunk.GetChecksum(), Stamp: stamp, Fragment: fragment}
@@ -89,7 +87,7 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 	}
 	defer memory.Release(int64(chunk.GetLength()))
 	releaseSlot := func() {}
-	if isGatedCopy(header.GetScope(), int(chunk.GetLength())) {
+	if wan.IsGatedCopy(header.GetScope(), int(chunk.GetLength())) {
 		releaseSlot = s.senders.acquireSlot(ctx, getCallerAddress(ctx), int(chunk.GetLength()))
 		defer releaseSlot()
 		_ = stream.SendHeader(nil) // It requests the data. A failure ends the stream.
@@ -156,77 +154,21 @@ func (s *server) storeEncoded(ctx context.Context, content chunkCopy, fragments 
 }
 
 func (s *server) storeOnVolume(ctx context.Context, peer *peers.Peer, content chunkCopy, class pb.TrafficClass) error {
-	if s.network.isSelf(peer) {
+	if s.network.IsSelf(peer) {
 		if !content.Buffer.Retain() {
-			return errAbandoned
+			return wan.ErrAbandoned
 		}
 		defer content.Buffer.Release()
 		return s.disk.putCopies(content)
 	}
-	return s.network.sendCopy(ctx, route{s.location, peer, scopeNode}, content, class)
-}
-
-// sendCopy uploads content over r, paced piece by piece, and returns once it is durable there.
-func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, class pb.TrafficClass) error {
-	return n.sendCopyForPush(ctx, r, content, class, nil)
-}
-
-// sendCopyForPush is sendCopy whose receiver, unless it is the bucket, executes order.
-func (n *network) sendCopyForPush(ctx context.Context, r route, content chunkCopy, class pb.TrafficClass, order *pb.PushOrder) error {
-	if !content.Buffer.Retain() {
-		return errAbandoned
-	}
-	defer content.Buffer.Release()
-	defer n.beginTransfer(r.location, outbound, len(content.Data))()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	acquire := func(byteCount int) error {
-		return n.acquireBandwidth(ctx, r.location, outbound, class, content.ID, byteCount)
-	}
-	// The receiver holds memory or a connection from the start of the request, so
-	// the request starts only when its first piece may follow.
-	pieceSize := n.getPieceSize()
-	firstPieceSize := min(len(content.Data), pieceSize)
-	if err := acquire(firstPieceSize); err != nil {
-		return err
-	}
-	if r.peer == nil {
-		content.Buffer.Retain() // It is never released, because net/http may read a body after the response.
-		return n.uploadToBucket(ctx, content, newPacedUpload(content.Data, firstPieceSize, acquire))
-	}
-	client, release := r.peer.Bulk.Acquire(len(content.Data))
-	defer release()
-	stream, err := client.StoreChunk(ctx)
-	if err != nil {
-		return err
-	}
-	header := &pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope, Push: order, IsPresync: content.IsPresync}
-	if content.Fragment.IsCoded() {
-		header.Fragment, header.FragmentTable = content.Fragment.Pack(), content.Table
-	}
-	// A failed Send aborts the stream, and CloseAndRecv returns the cause.
-	sendErr := stream.Send(header)
-	if isGatedCopy(r.scope, len(content.Data)) {
-		_, _ = stream.Header() // It waits for a slot of the receiver's senderGate.
-	}
-	for offset := 0; sendErr == nil && offset < len(content.Data); offset += pieceSize {
-		piece := content.Data[offset:min(offset+pieceSize, len(content.Data))]
-		if offset > 0 {
-			if err := acquire(len(piece)); err != nil {
-				return err
-			}
-		}
-		sendErr = stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece, TotalLength: len(content.Data), Buffer: content.Buffer})
-	}
-	_, err = stream.CloseAndRecv()
-	return err
+	return s.network.SendCopy(ctx, wan.Route{Location: s.location, Peer: peer, Scope: scopeNode}, content, class)
 }
 
 // ReplicateChunk implements pb.VolumeServer.
 func (s *server) ReplicateChunk(ctx context.Context, request *pb.ReplicateChunkRequest) (*pb.VolumeAcknowledgement, error) {
 	source := newChunkRange(request.GetChunk(), core.LocationSet(request.GetAllowedLocations()), request.GetTrafficClass())
 	target := core.Location(request.GetTarget())
-	if target != s.location && (target != core.LocationBucket || s.network.bucket == nil) {
+	if target != s.location && (target != core.LocationBucket || s.network.Bucket == nil) {
 		return nil, core.Errorf(core.KindInvalid, "target %s is neither site %s nor a configured bucket", s.getLocationName(target), s.getLocationName(s.location))
 	}
 	err := cmp.Or(validateRequest(ctx, scopeGlobal, source.chunk), validateClass(source.class), s.validateResidency(source.allowed, target))
@@ -264,7 +206,7 @@ func (s *server) replicateChunk(ctx context.Context, source chunkRange, target c
 	}
 	defer content.Buffer.Release()
 	if target != s.location {
-		return s.network.sendCopyUnlessDown(ctx, route{location: target}, content, source.class)
+		return s.network.SendCopyUnlessDown(ctx, wan.Route{Location: target}, content, source.class)
 	}
 	if content.IsPresync = isPresync(source.class); content.IsPresync {
 		if err := s.presyncWindow.Acquire(ctx, source.class, source.length); err != nil {
@@ -283,11 +225,6 @@ func (s *server) getNodeStoreMemory(isPresync bool) *semaphore.Weighted {
 		return s.presyncStoreMemory
 	}
 	return s.nodeStoreMemory
-}
-
-// sendCopyUnlessDown is sendCopy that fails once the far end of r is down.
-func (n *network) sendCopyUnlessDown(ctx context.Context, r route, content chunkCopy, class pb.TrafficClass) error {
-	return n.callUnlessDown(ctx, r, func(ctx context.Context) error { return n.sendCopy(ctx, r, content, class) })
 }
 
 // readCopy loads a whole chunk from wherever it is. The caller may release its Buffer.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -15,7 +16,7 @@ const classBacklog = pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_HIGH
 // CopyChunkOffSite implements pb.VolumeServer.
 func (s *server) CopyChunkOffSite(ctx context.Context, request *pb.SaveChunkRequest) (*pb.SaveChunkResponse, error) {
 	lease, allowed := core.LeaseID(request.GetLease()), core.LocationSet(request.GetAllowedLocations())
-	candidates := s.network.getSaveLocations() & allowed
+	candidates := s.network.GetSaveLocations() & allowed
 	if err := cmp.Or(validateRequest(ctx, scopeGlobal, request.GetChunk()), s.validateLease(lease), s.checkOffSiteCandidates(candidates)); err != nil {
 		return nil, err
 	}
@@ -29,9 +30,9 @@ func (s *server) CopyChunkOffSite(ctx context.Context, request *pb.SaveChunkRequ
 	if err != nil {
 		return nil, err
 	}
-	routes := s.network.listDirectRoutes(s.sortSaveLocations(candidates, core.LocationSet(request.GetPreferredLocations())), content.ID[:])
-	location, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (core.Location, error) {
-		return r.location, s.network.sendCopy(ctx, r, content, classBacklog)
+	routes := s.network.ListDirectRoutes(s.sortSaveLocations(candidates, core.LocationSet(request.GetPreferredLocations())), content.ID[:])
+	location, err := wan.HedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r wan.Route) (core.Location, error) {
+		return r.Location, s.network.SendCopy(ctx, r, content, classBacklog)
 	})
 	return &pb.SaveChunkResponse{Locations: uint64(core.NewLocationSet(location))}, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -29,12 +30,12 @@ func (s *server) DeleteChunks(ctx context.Context, request *pb.DeleteChunksReque
 		err = s.evictReleased(request.GetDeletions())
 	case target == pb.DeletionTarget_DELETION_TARGET_VOLUME:
 		err = errors.Join(s.evictReleased(request.GetDeletions()), s.deleteFromStore(request.GetDeletions()))
-	case target == pb.DeletionTarget_DELETION_TARGET_BUCKET && s.network.bucket != nil:
+	case target == pb.DeletionTarget_DELETION_TARGET_BUCKET && s.network.Bucket != nil:
 		var keys []s3.ObjectKey
 		for _, deletion := range request.GetDeletions() {
 			keys = append(keys, s3.ObjectKey{ID: core.ChunkID(deletion.GetId()), Generation: deletion.GetBucketGeneration()})
 		}
-		err = s.network.callUnlessDown(ctx, route{location: core.LocationBucket}, func(ctx context.Context) error { return s.network.bucket.DeleteChunks(ctx, keys) })
+		err = s.network.CallUnlessDown(ctx, wan.Route{Location: core.LocationBucket}, func(ctx context.Context) error { return s.network.Bucket.DeleteChunks(ctx, keys) })
 	default:
 		err = core.Errorf(core.KindInvalid, "deletion target %v is unknown or not configured", target)
 	}
@@ -129,7 +130,7 @@ func (s *server) discardUncommitted(ctx context.Context, lease core.LeaseID, chu
 	if err != nil {
 		return err
 	}
-	known := s.network.getRemoteLocations().With(s.location)
+	known := s.network.GetRemoteLocations().With(s.location)
 	chunksByLocation := map[core.Location][]*pb.Chunk{}
 	for index, chunk := range chunks {
 		// The chunk of a failed save lists no location, and may be at any.
@@ -148,16 +149,16 @@ func (s *server) discardUncommitted(ctx context.Context, lease core.LeaseID, chu
 }
 
 func (s *server) discardAtLocation(ctx context.Context, lease core.LeaseID, chunks []*pb.Chunk, location core.Location) error {
-	routes := s.network.listDirectRoutes([]core.Location{location}, chunks[0].GetId())
-	_, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (*pb.VolumeAcknowledgement, error) {
-		if r.peer != nil {
-			return r.peer.Control.DiscardChunks(ctx, &pb.DiscardChunksRequest{Lease: uint64(lease), Chunks: chunks, Scope: scopeSite})
+	routes := s.network.ListDirectRoutes([]core.Location{location}, chunks[0].GetId())
+	_, err := wan.HedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r wan.Route) (*pb.VolumeAcknowledgement, error) {
+		if r.Peer != nil {
+			return r.Peer.Control.DiscardChunks(ctx, &pb.DiscardChunksRequest{Lease: uint64(lease), Chunks: chunks, Scope: scopeSite})
 		}
 		var keys []s3.ObjectKey
 		for _, chunk := range chunks {
 			keys = append(keys, s3.ObjectKey{ID: core.ChunkID(chunk.GetId())})
 		}
-		return nil, s.network.bucket.DeleteChunks(ctx, keys)
+		return nil, s.network.Bucket.DeleteChunks(ctx, keys)
 	})
 	return err
 }

@@ -142,7 +142,7 @@ func TestFetchThatOutlivesAPurgeIsNotCached(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1})
 	chunk, s, purged := newTestChunk(frameSize), c.servers["lon-volume-1"], make(chan struct{})
-	delayed := newFetcher(s.disk, minLinkMemory, s.network.getPieceSize, func(context.Context, *fetch) (core.Blocks, error) {
+	delayed := newFetcher(s.disk, minLinkMemory, s.network.GetPieceSize, func(context.Context, *fetch) (core.Blocks, error) {
 		<-purged
 		return core.Blocks{Table: core.ComputeChecksumTable(chunk.data), Data: chunk.data}, nil
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -22,9 +23,9 @@ func (s *stripeSave) planDirectRoute() *pb.DirectRoute {
 	site := core.SiteID(s.location)
 	volumes := s.network.List(site)
 	needsWholeChunk := s.header.GetPush().GetSites() != 0 // The assembler passes it on.
-	congestionTime := s.network.links[s.location][outbound].congestionTime.Load()
+	congestionTime := s.network.GetLink(s.location, wan.Outbound).CongestionTime.Load()
 	hasRoom := congestionTime == nil || time.Since(*congestionTime) > congestionLifetime
-	if needsWholeChunk || !hasRoom || s.network.countAssemblers(site) < len(volumes) || s.getFragmentInterval() > 0 {
+	if needsWholeChunk || !hasRoom || s.network.CountAssemblers(site) < len(volumes) || s.getFragmentInterval() > 0 {
 		return nil
 	}
 	usable := slices.DeleteFunc(volumes, func(peer *peers.Peer) bool {
@@ -36,7 +37,7 @@ func (s *stripeSave) planDirectRoute() *pb.DirectRoute {
 	return &pb.DirectRoute{
 		Site:            uint32(site),
 		LaggingVolumes:  s.network.ListSiteNames(site, func(peer *peers.Peer) bool { return peer.GetCondition() != peers.ConditionGood }),
-		ExcludedVolumes: s.network.ListSiteNames(site, func(peer *peers.Peer) bool { return s.isUnavailable(peer) || isFull(peer) }),
+		ExcludedVolumes: s.network.ListSiteNames(site, func(peer *peers.Peer) bool { return s.network.IsUnavailable(peer) || isFull(peer) }),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -84,13 +85,13 @@ func TestDirectRouteIsLeftToLinksWithRoomAndChunksThatNobodyPassesOn(t *testing.
 	save.header.Push = nil
 	c.Update(func(cluster *config.Cluster) { cluster.Bandwidth = config.DefaultBandwidth })
 	require.False(t, isDirect())
-	congestionTime := &coordinator.network.links[mtl][outbound].congestionTime
+	congestionTime := &coordinator.network.GetLink(mtl, wan.Outbound).CongestionTime
 	c.Update(func(cluster *config.Cluster) { cluster.Bandwidth = 10e3 })
 	go func() {
-		_ = coordinator.network.requestGrant(t.Context(), mtl, outbound, classRepair, core.ChunkID{}, maxGrantSize) // It occupies the link for minutes.
+		_ = coordinator.network.AcquireBandwidth(t.Context(), mtl, wan.Outbound, classRepair, core.ChunkID{}, 2*core.MaxChunkSize) // It occupies the link for minutes.
 	}()
 	c.waitUntil("a congested link", func() bool {
-		return coordinator.network.requestGrant(t.Context(), mtl, outbound, classRepair, core.ChunkID{}, 0) == nil && congestionTime.Load() != nil
+		return coordinator.network.AcquireBandwidth(t.Context(), mtl, wan.Outbound, classRepair, core.ChunkID{}, 0) == nil && congestionTime.Load() != nil
 	})
 	c.Update(func(cluster *config.Cluster) { cluster.Bandwidth = 5e9 })
 	c.waitUntil("the direct route, once that answer has expired", isDirect)

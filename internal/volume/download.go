@@ -10,12 +10,13 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // transientRetryDuration is how long a fetch retries sources that refuse connections
 // or fail transiently. It ends once an outage is known, so that the next fetch fails at once.
-const transientRetryDuration = core.OutageTimeout + heartbeatInterval
+const transientRetryDuration = core.OutageTimeout + wan.HeartbeatInterval
 
 // unlistedSearchDelay is how long a fetch waits for silent locations before it searches this site for an unlisted copy.
 const unlistedSearchDelay = 2 * time.Second
@@ -33,11 +34,11 @@ func (s *server) downloadPiece(ctx context.Context, f *fetch) (core.Blocks, erro
 	var unreachable core.LocationSet // At the start of the latest attempt.
 	shouldRetry := func(err error) bool {
 		// An attempt asks no volume again that it found down, and reads that began after that outage may have joined f.
-		hasReturnedLocation := unreachable&s.network.getReachableLocations() != 0
+		hasReturnedLocation := unreachable&s.network.GetReachableLocations() != 0
 		return peers.IsTransient(err) && time.Now().Before(deadline) || core.GetKind(err) == core.KindUnreachable && hasReturnedLocation
 	}
 	blocks, err := peers.Retry(ctx, shouldRetry, func() (core.Blocks, error) {
-		unreachable = f.getLocations() &^ s.network.getReachableLocations()
+		unreachable = f.getLocations() &^ s.network.GetReachableLocations()
 		return s.readFromLocations(ctx, f)
 	})
 	switch {
@@ -68,7 +69,7 @@ func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, 
 	if !listed.Contains(s.location) {
 		// The search overlaps the wait for the outage, because a slow volume would add seconds to it.
 		defer time.AfterFunc(unlistedSearchDelay, func() {
-			if s.network.waitForSilence(listedContext, listed) != nil {
+			if s.waitForSilence(listedContext, listed) != nil {
 				return
 			}
 			if _, err := readUnlisted(); err == nil {
@@ -80,7 +81,7 @@ func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, 
 	if err == nil || ctx.Err() != nil {
 		return blocks, err
 	}
-	others := s.network.getReachableLocations().With(s.location) &^ listed
+	others := s.network.GetReachableLocations().With(s.location) &^ listed
 	if others.Contains(s.location) && (core.GetKind(err) == core.KindUnreachable || peers.IsTransient(err)) {
 		if blocks, siteErr := readUnlisted(); siteErr == nil {
 			return blocks, nil
@@ -94,8 +95,8 @@ func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, 
 }
 
 // waitForSilence returns once none of locations is reachable, or the error of ctx.
-func (n *network) waitForSilence(ctx context.Context, locations core.LocationSet) error {
-	for ctx.Err() == nil && locations&n.getReachableLocations() != 0 {
+func (s *server) waitForSilence(ctx context.Context, locations core.LocationSet) error {
+	for ctx.Err() == nil && locations&s.network.GetReachableLocations() != 0 {
 		_ = core.Sleep(ctx, cutOffPollInterval) // The loop's condition tests ctx.
 	}
 	return ctx.Err()
@@ -120,8 +121,8 @@ func (s *server) readAroundSilentHolders(ctx context.Context, f *fetch) (core.Bl
 	if !f.getLocations().Contains(s.location) || !s.mayBeCoded(f.chunk) {
 		return core.Blocks{}, false
 	}
-	layout, others := s.guessLayout(f.chunk), f.getLocations()&s.network.getReachableLocations()
-	holders := s.network.NewPlacer(s.isUnavailable).SelectHolders(f.chunk.GetId(), layout)
+	layout, others := s.guessLayout(f.chunk), f.getLocations()&s.network.GetReachableLocations()
+	holders := s.network.NewPlacer(s.network.IsUnavailable).SelectHolders(f.chunk.GetId(), layout)
 	silent := slices.DeleteFunc(holders, func(holder *peers.Peer) bool { return holder == nil || !holder.IsSilent() })
 	if !layout.IsCoded() || others == 0 || len(silent) <= int(layout.ParityCount) {
 		return core.Blocks{}, false
@@ -141,24 +142,24 @@ func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations co
 			return blocks, nil
 		}
 	}
-	sorted := s.network.sortByDelay(locations&s.network.getRemoteLocations(), 0, inbound)
+	sorted := s.network.SortByDelay(locations&s.network.GetRemoteLocations(), 0, wan.Inbound)
 	// The attempts run on other goroutines. Until the first counts its own bytes, a reservation shows this choice to concurrent fetches.
 	endReservation := func() {}
 	if len(sorted) > 1 {
-		endReservation = sync.OnceFunc(s.network.beginTransfer(sorted[0], inbound, f.length))
+		endReservation = sync.OnceFunc(s.network.BeginTransfer(sorted[0], wan.Inbound, f.length))
 		defer endReservation()
 	}
-	routes := s.network.preferHolders(s.network.listRoutes(sorted, f.chunk.GetId(), f.allowed), f.chunkRange)
-	blocks, err = hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (core.Blocks, error) {
+	routes := s.network.PreferHolders(s.network.ListRoutes(sorted, f.chunk.GetId(), f.allowed), f.getRemoteRange())
+	blocks, err = wan.HedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r wan.Route) (core.Blocks, error) {
 		piece := f.getPromotedRange()
-		if r.location == core.LocationBucket && !f.getLocations().Contains(r.location) {
+		if r.Location == core.LocationBucket && !f.getLocations().Contains(r.Location) {
 			piece.chunk = volumeclient.DescribeUnlistedCopies(piece.chunk, locations)
 		}
 		if piece.class != classDemand {
-			go s.network.forwardPromotions(ctx, r, f, piece.class)
+			go s.forwardPromotions(ctx, r, f, piece.class)
 		}
 		endReservation()
-		return s.network.readPiece(ctx, r, piece)
+		return s.network.ReadPiece(ctx, r, piece.getRemoteRange())
 	})
 	if err != nil {
 		return core.Blocks{}, peers.SelectError(siteErr, err)
@@ -170,11 +171,11 @@ func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations co
 }
 
 // forwardPromotions tells the pacer on r, until ctx ends, when a more urgent request joins f.
-func (n *network) forwardPromotions(ctx context.Context, r route, f *fetch, class pb.TrafficClass) {
+func (s *server) forwardPromotions(ctx context.Context, r wan.Route, f *fetch, class pb.TrafficClass) {
 	for f.classChanged.WaitUntil(ctx, func() bool { return f.getPromotedRange().class < class }) == nil {
 		promotion := f.getPromotedRange().limitLength(0)
 		class = promotion.class
-		_, _ = n.readPiece(ctx, r, promotion) // Without it the transfer only stays in its class.
+		_, _ = s.network.ReadPiece(ctx, r, promotion.getRemoteRange()) // Without it the transfer only stays in its class.
 	}
 }
 
@@ -182,12 +183,12 @@ func (n *network) forwardPromotions(ctx context.Context, r route, f *fetch, clas
 func (s *server) readFromSiblings(ctx context.Context, piece chunkRange, localErr error) (core.Blocks, error) {
 	siblings := s.network.Rank(s.node.Site, piece.chunk.GetId())
 	if len(siblings) > core.SiteCopyCount && s.network.MayHaveUngroupedChunks() {
-		formerHolders := s.network.NewPlacer(s.isUnavailable).WithoutGroups().SelectHolders(piece.chunk.GetId(), stripe.Layout{})
+		formerHolders := s.network.NewPlacer(s.network.IsUnavailable).WithoutGroups().SelectHolders(piece.chunk.GetId(), stripe.Layout{})
 		peers.MoveToEnd(siblings[core.SiteCopyCount:], func(peer *peers.Peer) bool { return !slices.Contains(formerHolders, peer) })
 	}
-	siblings = slices.DeleteFunc(siblings, s.network.isSelf)
+	siblings = slices.DeleteFunc(siblings, s.network.IsSelf)
 	blocks, err := peers.Hedge(ctx, peers.NewAttempts(siblings, func(ctx context.Context, peer *peers.Peer) (core.Blocks, error) {
-		return s.network.readPiece(ctx, route{s.location, peer, scopeNode}, piece)
+		return s.network.ReadPiece(ctx, wan.Route{Location: s.location, Peer: peer, Scope: scopeNode}, piece.getRemoteRange())
 	}))
 	if err != nil {
 		return core.Blocks{}, peers.SelectError(localErr, err)
@@ -197,43 +198,8 @@ func (s *server) readFromSiblings(ctx context.Context, piece chunkRange, localEr
 
 // relayPiece reads piece from its locations for a volume that cannot reach them.
 func (s *server) relayPiece(ctx context.Context, piece chunkRange) (core.Blocks, error) {
-	locations := slices.Collect((piece.getLocations() & s.network.getRemoteLocations()).All())
-	return hedgeRoutes(ctx, s.network, s.network.listDirectRoutes(locations, piece.chunk.GetId()), func(ctx context.Context, r route) (core.Blocks, error) {
-		return s.network.readPiece(ctx, r, piece)
+	locations := slices.Collect((piece.getLocations() & s.network.GetRemoteLocations()).All())
+	return wan.HedgeRoutes(ctx, s.network, s.network.ListDirectRoutes(locations, piece.chunk.GetId()), func(ctx context.Context, r wan.Route) (core.Blocks, error) {
+		return s.network.ReadPiece(ctx, r, piece.getRemoteRange())
 	})
-}
-
-// readPiece reads piece over r. An empty piece promotes the chunk's queued transfers.
-func (n *network) readPiece(ctx context.Context, r route, piece chunkRange) (blocks core.Blocks, err error) {
-	defer n.beginTransfer(r.getFirstHop(), inbound, piece.length)()
-	if r.peer != nil {
-		blocks, err = n.readFromPeer(ctx, r, piece)
-	} else {
-		err = n.acquireBandwidth(ctx, r.location, inbound, piece.class, piece.getID(), piece.length)
-		if err == nil && piece.length > 0 {
-			blocks, err = n.bucket.ReadChunk(ctx, piece.chunk, piece.offset, piece.length)
-		}
-	}
-	n.countBytes(r.getFirstHop(), inbound, piece.class, len(blocks.Data))
-	return blocks, err
-}
-
-// readFromPeer queues demand reads from other sites here. The other classes queue only at the
-// sender's pacer, which orders the classes and can promote a waiting piece.
-func (n *network) readFromPeer(ctx context.Context, r route, piece chunkRange) (blocks core.Blocks, err error) {
-	var client pb.VolumeClient
-	var release func()
-	getMeanBacklog := func() int64 {
-		return n.links[r.getFirstHop()][inbound].bytesInFlight.Load() / int64(n.countVolumes(r.peer.Node.Site))
-	}
-	if piece.class != classDemand || piece.length == 0 || r.peer.Node.Site == n.node.Site {
-		client, release = r.peer.Bulk.Acquire(piece.length)
-	} else {
-		client, release, err = r.peer.Bulk.AcquireInOrder(ctx, piece.getID(), piece.length, getMeanBacklog)
-		if err != nil {
-			return core.Blocks{}, err
-		}
-	}
-	defer release()
-	return volumeclient.ReadBlocks(ctx, client, piece.encodeRequest(r.scope, core.NewLocationSet(r.location)))
 }

@@ -10,11 +10,12 @@ import (
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 )
 
 // isLocationDown reports whether s has found every volume of location down.
 func isLocationDown(s *server, location core.Location) bool {
-	return !slices.ContainsFunc(s.network.listMonitors(location), func(monitor *peers.Monitor) bool { return !monitor.IsDown() })
+	return !slices.ContainsFunc(s.network.ListMonitors(location), func(monitor *peers.Monitor) bool { return !monitor.IsDown() })
 }
 
 func TestUnlistedCopyIsFoundWhileTheListedSiteIsSilent(t *testing.T) {
@@ -43,12 +44,12 @@ func TestFetchReturnsToASiteThatWasDownAtItsStart(t *testing.T) {
 	c.cutLink("van", "lon")
 	c.waitUntil("the outage of lon", func() bool { return isLocationDown(s, lon) })
 	c.cutLink("van", "mtl")
-	c.waitUntil("the silence of mtl", func() bool { return !s.network.isReachable(mtl) })
+	c.waitUntil("the silence of mtl", func() bool { return !s.network.IsReachable(mtl) })
 	const queuedBytes = 1 << 30 // The fetch then tries lon first.
-	defer s.network.beginTransfer(mtl, inbound, queuedBytes)()
+	defer s.network.BeginTransfer(mtl, wan.Inbound, queuedBytes)()
 	result := make(chan error, 1)
 	go func() { result <- c.checkRead(van, chunk) }()
-	c.waitUntil("the request to mtl", func() bool { return s.network.links[mtl][inbound].bytesInFlight.Load() > queuedBytes })
+	c.waitUntil("the request to mtl", func() bool { return s.network.GetLink(mtl, wan.Inbound).BytesInFlight.Load() > queuedBytes })
 	require.NoError(t, c.links.ClearPartitions(t.Context(), emulator.Partition{From: "van", To: "lon"}, emulator.Partition{From: "lon", To: "van"}))
 	require.NoError(t, <-result)
 }

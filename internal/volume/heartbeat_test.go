@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -19,7 +20,7 @@ func TestHeartbeatsSampleAnotherSiteUntilItsDigestChanges(t *testing.T) {
 		for _, peer := range volumes {
 			statuses[peer.GetStatus()] = true
 		}
-		err := core.Sleep(t.Context(), 2*heartbeatInterval)
+		err := core.Sleep(t.Context(), 2*wan.HeartbeatInterval)
 		for _, peer := range volumes {
 			statuses[peer.GetStatus()] = true
 		}
@@ -32,5 +33,5 @@ func TestHeartbeatsSampleAnotherSiteUntilItsDigestChanges(t *testing.T) {
 	c.waitUntil("lon suspects the stopped volume without a request", stopped.IsSilent)
 	c.startVolume(stopped.Node.Name)
 	c.waitUntil("lon notices the restart", func() bool { return !stopped.IsSilent() })
-	require.True(t, observer.network.isReachable(mtl))
+	require.True(t, observer.network.IsReachable(mtl))
 }

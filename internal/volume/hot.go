@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/volume/tracker"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -80,12 +81,12 @@ func (s *server) mirrorIfHot(ctx context.Context, r chunkRange) {
 
 func (s *server) mirrorRange(ctx context.Context, r chunkRange) error {
 	volumes := s.network.RankByHealth(s.node.Site, r.chunk.GetId())
-	if len(volumes) < 2 || !s.network.isSelf(volumes[0]) {
+	if len(volumes) < 2 || !s.network.IsSelf(volumes[0]) {
 		return nil
 	}
-	request := r.encodeRequest(scopeGlobal, r.getLocations())
+	request := r.getRemoteRange().EncodeRequest(scopeGlobal, r.getLocations())
 	request.Prefetch = true
-	return s.network.callUnlessDown(ctx, route{s.location, volumes[1], scopeGlobal}, func(ctx context.Context) error {
+	return s.network.CallUnlessDown(ctx, wan.Route{Location: s.location, Peer: volumes[1], Scope: scopeGlobal}, func(ctx context.Context) error {
 		_, err := volumeclient.ReadBlocks(ctx, volumes[1].Control, request)
 		return err
 	})

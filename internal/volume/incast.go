@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
-	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
@@ -16,11 +15,6 @@ const (
 	// maxSlotDuration bounds how long a paused or slow sender blocks other senders.
 	maxSlotDuration = 250 * time.Millisecond
 )
-
-// isGatedCopy reports whether the sender of a StoreChunk call waits for the response header before it sends the data.
-func isGatedCopy(scope pb.VolumeScope, byteCount int) bool {
-	return scope == scopeNode && byteCount >= volumeclient.MinGatedSize
-}
 
 // senderSlot is one connection's use of a senderGate.
 type senderSlot struct {

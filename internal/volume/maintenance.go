@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 )
 
 const (
@@ -36,9 +37,9 @@ func (s *server) repeatPass(ctx context.Context, task string, movesCopies bool, 
 // repeatPassOnChange is repeatPass for any fingerprint.
 func (s *server) repeatPassOnChange(ctx context.Context, task string, movesCopies bool, getFingerprint func() uint64, runPass func(context.Context) error) {
 	schedule := passSchedule{movesCopies: movesCopies}
-	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
+	core.RunPeriodically(ctx, wan.HeartbeatInterval/2, func() {
 		start, fingerprint, moveCount := time.Now(), getFingerprint(), s.moveCount.Load()
-		if s.network.siteState.Load() == nil || !schedule.isDue(fingerprint) || movesCopies && s.isBusy() && schedule.mayWait(fingerprint) {
+		if s.network.GetSiteState() == nil || !schedule.isDue(fingerprint) || movesCopies && s.isBusy() && schedule.mayWait(fingerprint) {
 			return
 		}
 		err := runPass(ctx)
@@ -101,16 +102,16 @@ func reportPass(ctx context.Context, task string, err error) {
 
 // getPolicyFingerprint changes with a residency rule and with the set of sites.
 func (s *server) getPolicyFingerprint() uint64 {
-	return xxhash.Sum64String(fmt.Sprint(s.network.siteState.Load().GetPolicy().GetResidencyRevision(), s.network.getRemoteLocations()))
+	return xxhash.Sum64String(fmt.Sprint(s.network.GetSiteState().GetPolicy().GetResidencyRevision(), s.network.GetRemoteLocations()))
 }
 
 // getSiteFingerprint changes with a node's state or layout, the set of volumes,
 // and when a volume restarts, which may be with another disk, or is considered lost.
 func (s *server) getSiteFingerprint() uint64 {
-	hash, state := xxhash.New(), s.network.siteState.Load()
+	hash, state := xxhash.New(), s.network.GetSiteState()
 	fmt.Fprintln(hash, state.GetNodeStates(), s.disk.store.HasGroupIndex(), s.getSaveLayout(core.MaxChunkSize), s.network.UsesGroups())
 	for _, peer := range s.network.List(s.node.Site) {
-		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.GetStatus().GetStripeLayout(), peer.GetStatus().GetUsesPlacementGroups(), peer.IsDown(), s.isLost(peer))
+		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.GetStatus().GetStripeLayout(), peer.GetStatus().GetUsesPlacementGroups(), peer.IsDown(), s.network.IsLost(peer))
 	}
 	return hash.Sum64()
 }

@@ -5,12 +5,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// Label values, indexed by direction and by pb.TrafficClass.
-var (
-	directionLabels = [...]string{"sent", "received"}
-	classLabels     = [...]string{"demand", "presync_high", "presync_normal", "presync_low", "repair", "demand"}
-)
-
 var (
 	diskBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "shotfs_volume_disk_bytes", Help: "Disk space: capacity, available, stored, fragments (a part of stored) or cached.",
@@ -24,12 +18,6 @@ var (
 	linkUp = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "shotfs_volume_link_up", Help: "1 if the location answers over the direct link.",
 	}, []string{"location"})
-	linkBytes = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "shotfs_volume_link_bytes_total", Help: "Chunk bytes that this volume moved over the WAN.",
-	}, []string{"location", "direction", "class"})
-	linkWaitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "shotfs_volume_link_wait_seconds", Help: "Time that a piece waited for its link.",
-	}, []string{"class"})
 	saveSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "shotfs_volume_save_seconds", Help: "Duration of chunk saves, including admission.",
 	})

@@ -44,7 +44,7 @@ func (s *server) keepFormerHolders(ctx context.Context, plans []plan, held holdi
 	if !s.network.MayHaveUngroupedChunks() {
 		return
 	}
-	placer, formerByIndex := s.network.NewPlacer(s.isUnavailable).WithoutGroups(), map[int]plan{}
+	placer, formerByIndex := s.network.NewPlacer(s.network.IsUnavailable).WithoutGroups(), map[int]plan{}
 	for index, p := range plans {
 		if len(p.listHeld(held)) < len(p.targets) {
 			formerByIndex[index] = newPlan(placer, p.Info, p.layout)
@@ -66,7 +66,7 @@ func (s *server) migrateCloneSource(ctx context.Context, source *pb.Chunk, block
 		return false
 	}
 	chunksByPeer := map[*peers.Peer][]*pb.Chunk{}
-	for _, peer := range s.network.NewPlacer(s.isUnavailable).WithoutGroups().SelectHolders(source.GetId(), stripe.Layout{}) {
+	for _, peer := range s.network.NewPlacer(s.network.IsUnavailable).WithoutGroups().SelectHolders(source.GetId(), stripe.Layout{}) {
 		if peer != nil {
 			chunksByPeer[peer] = []*pb.Chunk{source}
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -64,7 +65,7 @@ func (s *server) rebuildMissedFragment(ctx context.Context, target holding, miss
 	switch {
 	case !isMissing || err != nil:
 	case target.peer.Node.Site != s.node.Site:
-		err = s.network.callUnlessDown(ctx, route{target.peer.Node.Site.Location(), target.peer, scopeNode}, func(ctx context.Context) error {
+		err = s.network.CallUnlessDown(ctx, wan.Route{Location: target.peer.Node.Site.Location(), Peer: target.peer, Scope: scopeNode}, func(ctx context.Context) error {
 			_, err := target.peer.Control.RebuildFragments(ctx, &pb.RebuildFragmentsRequest{
 				Chunk: missed.DescribeChunk(), Lease: uint64(missed.Stamp.Lease), FragmentByNode: map[string]uint32{target.peer.Node.Name: target.Fragment.Pack()},
 			})

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -50,7 +51,7 @@ type moveBatch struct {
 func (s *server) newMoveBatch(held holdings) *moveBatch {
 	return &moveBatch{
 		held: held, limiter: rate.NewLimiter(rate.Inf, 0), repairLimiter: rate.NewLimiter(minRepairRate, core.MaxChunkSize),
-		repairBytes: semaphore.NewWeighted(core.MaxChunkSize), slotCount: int64(max(maxMovesPerReceiver/s.network.countVolumes(s.node.Site), 1)),
+		repairBytes: semaphore.NewWeighted(core.MaxChunkSize), slotCount: int64(max(maxMovesPerReceiver/s.network.CountVolumes(s.node.Site), 1)),
 	}
 }
 
@@ -62,7 +63,7 @@ func (b *moveBatch) getSlots(peer *peers.Peer) *semaphore.Weighted {
 // rebalanceCopy executes the plan of one copy. It plans again from the current view, and without each volume that turns out to be full.
 func (s *server) rebalanceCopy(ctx context.Context, initial plan, batch *moveBatch) error {
 	var spaceErr error
-	info, placer := initial.Info, s.network.NewPlacer(s.isUnavailable)
+	info, placer := initial.Info, s.network.NewPlacer(s.network.IsUnavailable)
 	if initial.usesFormerHolders {
 		placer = placer.WithoutGroups()
 	}
@@ -147,7 +148,7 @@ func (s *server) fillTargets(ctx context.Context, p plan, batch *moveBatch) (ful
 	if len(request.FragmentByNode) == 0 {
 		return nil, nil
 	}
-	return nil, s.network.callUnlessDown(ctx, route{s.location, targets[0].peer, scopeNode}, func(ctx context.Context) error {
+	return nil, s.network.CallUnlessDown(ctx, wan.Route{Location: s.location, Peer: targets[0].peer, Scope: scopeNode}, func(ctx context.Context) error {
 		_, err := targets[0].peer.Control.RebuildFragments(ctx, request)
 		return err
 	})
@@ -189,7 +190,7 @@ func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, p plan, batch
 	}
 	blocks, err := s.readDurableCopy(newCopyRange(info.DescribeChunk(), info.Fragment))
 	if err == nil {
-		err = s.network.sendCopyUnlessDown(ctx, route{s.location, peer, scopeNode}, chunkCopy{Info: info, Blocks: blocks}, classRepair)
+		err = s.network.SendCopyUnlessDown(ctx, wan.Route{Location: s.location, Peer: peer, Scope: scopeNode}, chunkCopy{Info: info, Blocks: blocks}, classRepair)
 	}
 	if err == nil {
 		maintainedChunks.WithLabelValues("copied").Inc()
@@ -200,7 +201,7 @@ func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, p plan, batch
 // handOverOrphan handles a fragment of a chunk that nothing can restore: the rest of a failed save, or of a stripe
 // whose other fragments may still return. A draining volume moves it, unchanged, to the first target of p.
 func (s *server) handOverOrphan(ctx context.Context, p plan, batch *moveBatch) error {
-	if len(p.targets) == 0 || !s.network.IsInactive(s.network.self) {
+	if len(p.targets) == 0 || !s.network.IsInactive(s.network.Self) {
 		return nil
 	}
 	p.layout, p.targets = p.Fragment.Layout, []holding{{p.targets[0].peer, p.GetKey()}}

@@ -8,15 +8,14 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
-	"github.com/tallowmere/shotfs/proto/pb"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 )
 
 func TestFastLinksCarryLargePiecesFromVersion3(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 3, clusterVersion: core.ClusterVersion3, edit: func(cluster *config.Cluster) { cluster.Bandwidth = 1250e6 }})
 	for name, s := range c.servers {
-		c.waitUntil(name+" uses large pieces", func() bool { return s.network.getPieceSize() == maxPieceSize })
+		c.waitUntil(name+" uses large pieces", func() bool { return s.network.GetPieceSize() == wan.MaxPieceSize })
 	}
 	var reads errgroup.Group
 	for index := range 3 {
@@ -26,9 +25,4 @@ func TestFastLinksCarryLargePiecesFromVersion3(t *testing.T) {
 		}
 	}
 	require.NoError(t, reads.Wait())
-
-	s := c.servers["lon-volume-1"]
-	older := &network{endpoint: s.endpoint, node: s.node}
-	older.siteState.Store(&pb.SiteState{ClusterVersion: core.MinClusterVersion})
-	require.Equal(t, volumeclient.PieceSize, older.getPieceSize())
 }

@@ -64,7 +64,7 @@ func (s *server) acquireRepairTurn(ctx context.Context, p plan, batch *moveBatch
 // omitPostponed removes from surplus the recent fragments of stripes that a lagging holder lacks, or all recent ones while this volume is busy. The first holder
 // of such a stripe rebuilds any fragment that is lost. While a volume is lost or draining nothing waits, because its replacement may share a spare's machine.
 func (s *server) omitPostponed(surplus []plan, held holdings) []plan {
-	if slices.ContainsFunc(s.network.List(s.node.Site), s.isUnavailable) {
+	if slices.ContainsFunc(s.network.List(s.node.Site), s.network.IsUnavailable) {
 		return surplus
 	}
 	isBusy, oldest := s.isBusy(), core.GetChunkIDPrefix(time.Now().Add(-maxMoveDelay))

@@ -2,11 +2,9 @@ package volume
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 )
 
 const cutOffPollInterval = 100 * time.Millisecond
@@ -18,28 +16,15 @@ func (s *server) readThroughPrimary(ctx context.Context, f *fetch) (core.Blocks,
 	defer cancel(nil)
 	if !f.getLocations().Contains(s.location) {
 		defer time.AfterFunc(core.OutageTimeout, func() {
-			for ctx.Err() == nil && !s.network.isCutOff() {
+			for ctx.Err() == nil && !s.network.IsCutOff() {
 				_ = core.Sleep(ctx, cutOffPollInterval) // The loop's condition tests ctx.
 			}
 			cancel(core.NewOutageError(core.OutageTimeout, "fetch chunk %v: every other location is unreachable", f.getID()))
 		}).Stop()
 	}
-	result, err := s.network.siteClient.ReadOrRefer(ctx, f.encodeRequest(scopePrimary, f.getLocations()))
+	result, err := s.network.SiteClient.ReadOrRefer(ctx, f.getRemoteRange().EncodeRequest(scopePrimary, f.getLocations()))
 	if cause := context.Cause(ctx); err != nil && core.GetKind(cause) == core.KindUnreachable {
 		return core.Blocks{}, cause
 	}
 	return result.Blocks, err
-}
-
-// isCutOff reports whether a volume of another location is down, and no volume of this site reaches any. A lagging one may not know yet.
-func (n *network) isCutOff() (hasOutage bool) {
-	for location := range n.getRemoteLocations().All() {
-		if n.isReachable(location) {
-			return false
-		}
-		hasOutage = hasOutage || slices.ContainsFunc(n.listMonitors(location), (*peers.Monitor).IsDown)
-	}
-	return hasOutage && !slices.ContainsFunc(n.List(n.node.Site), func(peer *peers.Peer) bool {
-		return !peer.IsSilent() && !peer.IsLagging() && peer.GetStatus().GetReachableLocations() != 0
-	})
 }

@@ -37,7 +37,7 @@ func validatePushOrder(order *pb.PushOrder, allowed core.LocationSet) error {
 // startPush offers content, a whole chunk under its writer's lease, to the sites of order that lack it. It does not wait.
 func (s *server) startPush(content chunkCopy, order *pb.PushOrder) {
 	origin := content.Stamp.Lease.Site().Location()
-	targets := (core.LocationSet(order.GetSites()) & s.network.getSaveLocations()).Without(core.LocationBucket).Without(origin)
+	targets := (core.LocationSet(order.GetSites()) & s.network.GetSaveLocations()).Without(core.LocationBucket).Without(origin)
 	if targets == 0 || !origin.IsSite() || !s.disk.store.HasClusterVersion(core.ClusterVersion5) {
 		return
 	}
@@ -59,25 +59,25 @@ func (s *server) startPush(content chunkCopy, order *pb.PushOrder) {
 }
 
 func (s *server) planPush(content chunkCopy, origin core.Location, targets core.LocationSet) []push.Hop {
-	reachable := s.network.getReachableLocations()
+	reachable := s.network.GetReachableLocations()
 	var reachableBySource [core.LocationBucket + 1]core.LocationSet
 	reachableBySource[s.location] = reachable
 	for source := range (targets.With(origin) & reachable).All() {
 		// A site is asked at its primary, so one that has a substitute is no relay.
-		if primary, receiver := s.network.findPushReceiver(source, content.ID[:]); primary != nil && !isFull(primary) && (receiver == primary || source == origin) {
+		if primary, receiver := s.findPushReceiver(source, content.ID[:]); primary != nil && !isFull(primary) && (receiver == primary || source == origin) {
 			reachableBySource[source] = core.LocationSet(primary.GetStatus().GetReachableLocations())
 		}
 	}
 	return s.pushes.planner.PlanHops(push.Distribution{
 		Length: len(content.Data), Distributor: s.location, Origin: origin, Targets: targets & reachable,
-		DistributorCount: s.network.countVolumes(s.node.Site), Cluster: s.endpoint.Config(),
+		DistributorCount: s.network.CountVolumes(s.node.Site), Cluster: s.endpoint.Config(),
 		IsUsable: func(hop push.Hop) bool { return reachableBySource[hop.Source].Contains(hop.Target) },
 	})
 }
 
 // offerChunk returns once target no longer needs this volume's copy.
 func (s *server) offerChunk(request *pb.OfferChunkRequest, target core.Location) {
-	primary, receiver := s.network.findPushReceiver(target, request.GetChunk().GetId())
+	primary, receiver := s.findPushReceiver(target, request.GetChunk().GetId())
 	if primary == nil {
 		return
 	}
@@ -118,7 +118,7 @@ func (s *server) servePushedPiece(ctx context.Context, r chunkRange, caller core
 	if !isInMemory && r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) != 0 && !s.disk.holdsChunk(r.chunk) {
 		return core.Errorf(core.KindChunkMissing, "volume %s does not have chunk %v", s.node.Name, r.getID())
 	}
-	if err := s.network.acquireForRead(ctx, caller, r); err != nil || r.length == 0 {
+	if err := s.network.AcquireForRead(ctx, caller, r.getRemoteRange()); err != nil || r.length == 0 {
 		return err
 	}
 	if isInMemory {

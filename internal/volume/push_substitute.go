@@ -25,8 +25,8 @@ const (
 )
 
 // findPushReceiver returns the primary of id at site, and the volume that should receive its push. Both are nil for a site without volumes.
-func (n *network) findPushReceiver(site core.Location, id []byte) (primary, receiver *peers.Peer) {
-	volumes := n.RankByHealth(core.SiteID(site), id)
+func (s *server) findPushReceiver(site core.Location, id []byte) (primary, receiver *peers.Peer) {
+	volumes := s.network.RankByHealth(core.SiteID(site), id)
 	if len(volumes) == 0 {
 		return nil, nil
 	}
@@ -37,7 +37,7 @@ func (n *network) findPushReceiver(site core.Location, id []byte) (primary, rece
 // recordSubstitute handles an offer that names another volume as its receiver.
 func (s *server) recordSubstitute(request *pb.OfferChunkRequest) error {
 	substitute := s.network.Find(s.node.Site, request.GetSubstitute())
-	if substitute == nil || s.network.isSelf(substitute) {
+	if substitute == nil || s.network.IsSelf(substitute) {
 		return core.Errorf(core.KindInvalid, "got substitute %q, expected another volume of site %s", request.GetSubstitute(), s.getLocationName(s.location))
 	}
 	s.pushes.substituteByID.Add(core.ChunkID(request.GetChunk().GetId()), substitute)
@@ -66,7 +66,7 @@ func (s *server) readFromSubstitute(ctx context.Context, piece chunkRange) (core
 	defer cancel()
 	client, release := substitute.Bulk.Acquire(piece.length)
 	defer release()
-	blocks, err := volumeclient.ReadBlocks(ctx, client, piece.encodeRequest(scopePrimary, piece.getLocations()))
+	blocks, err := volumeclient.ReadBlocks(ctx, client, piece.getRemoteRange().EncodeRequest(scopePrimary, piece.getLocations()))
 	return blocks, err == nil
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/volume/push"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -80,21 +81,21 @@ func (s *server) OfferChunk(ctx context.Context, request *pb.OfferChunkRequest) 
 }
 
 // listPushSources returns the planned source, and then the caller if that is another.
-func (s *server) listPushSources(ctx context.Context, request *pb.OfferChunkRequest) ([]route, error) {
+func (s *server) listPushSources(ctx context.Context, request *pb.OfferChunkRequest) ([]wan.Route, error) {
 	caller, source, origin := transport.GetPeerIdentity(ctx), core.Location(request.GetSourceSite()), core.LeaseID(request.GetLease()).Site().Location()
 	distributor := s.network.Find(caller.Site, caller.Name)
 	if distributor == nil || caller.Site == s.node.Site || !origin.IsSite() || !source.IsSite() || source == s.location {
 		return nil, core.Errorf(core.KindInvalid, "got an offer from %q with source site %d and lease %#x, expected those of other sites", caller.Name, source, request.GetLease())
 	}
-	routes := []route{{caller.Site.Location(), distributor, scopeNode}}
-	primary, unlagged := s.network.findPushReceiver(source, request.GetChunk().GetId())
+	routes := []wan.Route{{Location: caller.Site.Location(), Peer: distributor, Scope: scopeNode}}
+	primary, unlagged := s.findPushReceiver(source, request.GetChunk().GetId())
 	switch {
 	case source == caller.Site.Location() || primary == nil:
 		return routes, nil
 	case source == origin: // Any of its volumes can read the stripe.
-		return append([]route{{source, unlagged, scopeSite}}, routes...), nil
+		return append([]wan.Route{{Location: source, Peer: unlagged, Scope: scopeSite}}, routes...), nil
 	}
-	return append([]route{{source, primary, scopeNode}}, routes...), nil
+	return append([]wan.Route{{Location: source, Peer: primary, Scope: scopeNode}}, routes...), nil
 }
 
 func (s *server) getPushLimit() int64 {
@@ -106,7 +107,7 @@ func (s *server) getPushLimit() int64 {
 }
 
 // receivePush fetches into the cache the blocks of r that are neither there nor being fetched. It returns a label of pushedChunks.
-func (s *server) receivePush(ctx context.Context, r chunkRange, request *pb.OfferChunkRequest, sources []route) (result string, err error) {
+func (s *server) receivePush(ctx context.Context, r chunkRange, request *pb.OfferChunkRequest, sources []wan.Route) (result string, err error) {
 	if !s.pushes.arrivalMemory.TryAcquire(int64(r.length)) {
 		return "declined", nil
 	}
@@ -164,7 +165,7 @@ func (f *fetcher) claimMissingPieces(r chunkRange, priority *transferPriority) (
 
 // fetchPushedPiece tries each of sources once. After a failure, the requests that have joined claimed start fetches
 // of their own, because their chunk lists locations and that of claimed does not.
-func (s *server) fetchPushedPiece(ctx context.Context, claimed *fetch, sources []route) error {
+func (s *server) fetchPushedPiece(ctx context.Context, claimed *fetch, sources []wan.Route) error {
 	defer claimed.endUse()
 	for _, source := range sources {
 		if claimed.blocks, claimed.err = s.readPushedPiece(ctx, claimed, source); claimed.err == nil {
@@ -179,10 +180,10 @@ func (s *server) fetchPushedPiece(ctx context.Context, claimed *fetch, sources [
 	return claimed.err
 }
 
-func (s *server) readPushedPiece(ctx context.Context, claimed *fetch, source route) (core.Blocks, error) {
-	ctx, cancel := source.peer.CancelOnSilence(ctx)
+func (s *server) readPushedPiece(ctx context.Context, claimed *fetch, source wan.Route) (core.Blocks, error) {
+	ctx, cancel := source.Peer.CancelOnSilence(ctx)
 	defer cancel()
 	piece := claimed.getPromotedRange()
-	go s.network.forwardPromotions(ctx, source, claimed, piece.class)
-	return s.network.readPiece(ctx, source, piece)
+	go s.forwardPromotions(ctx, source, claimed, piece.class)
+	return s.network.ReadPiece(ctx, source, piece.getRemoteRange())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -143,7 +144,7 @@ func (c *testCluster) offerToSubstitute(chunk testChunk) (primary, substitute *s
 		peer.Monitor = peers.NewMonitor(peer.Node.Name, 0, nil)
 	}
 	directory.AdoptLagReport(core.SiteID(van), names[:1])
-	sender := &server{network: &network{Directory: directory}, fetcher: distributor.fetcher}
+	sender := &server{network: &wan.Network{Directory: directory}, fetcher: distributor.fetcher}
 	sender.offerChunk(&pb.OfferChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(testLease), Order: newPushOrder(van), SourceSite: uint32(mtl)}, van)
 
 	c.waitUntil("the notice to the primary", func() bool { return primary.pushes.substituteByID.Contains(content.ID) })
@@ -200,7 +201,7 @@ func TestReadThatJoinedAFailedPushFetchesTheChunkItself(t *testing.T) {
 	c.waitUntil("the read has promoted the push", func() bool { return priority.getClass() == classDemand })
 	require.Zero(t, c.countReceivedBytes(van))
 	for _, claimed := range fetches {
-		require.Error(t, primary.fetchPushedPiece(t.Context(), claimed, []route{{mtl, primary.network.Find(core.SiteID(mtl), "mtl-volume-1"), scopeNode}}))
+		require.Error(t, primary.fetchPushedPiece(t.Context(), claimed, []wan.Route{{Location: mtl, Peer: primary.network.Find(core.SiteID(mtl), "mtl-volume-1"), Scope: scopeNode}}))
 	}
 	require.NoError(t, <-result)
 }

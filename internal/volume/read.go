@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/storage/diskcache"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -61,15 +62,9 @@ func (r chunkRange) limitLength(maxLength int) chunkRange {
 	return r
 }
 
-func (r chunkRange) encodeRequest(scope pb.VolumeScope, locations core.LocationSet) *pb.ReadChunkRequest {
-	return &pb.ReadChunkRequest{
-		Chunk:            volumeclient.DescribeChunk(r.chunk, locations),
-		AllowedLocations: uint64(r.allowed),
-		Offset:           uint32(r.offset),
-		Length:           uint32(r.length),
-		TrafficClass:     r.class,
-		Scope:            scope,
-	}
+// getRemoteRange returns the part of r that a request to another volume or to the bucket needs.
+func (r chunkRange) getRemoteRange() wan.Range {
+	return wan.Range{Chunk: r.chunk, Offset: r.offset, Length: r.length, Allowed: r.allowed, Class: r.class}
 }
 
 func decodeRange(ctx context.Context, request *pb.ReadChunkRequest) (chunkRange, error) {
@@ -97,7 +92,7 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 	if scope >= scopeRelay {
 		return s.servePiece(ctx, r, scope, send)
 	}
-	r.viaPrimary = scope == scopeGlobal && slices.IndexFunc(s.network.RankByHealth(s.node.Site, r.chunk.GetId()), s.network.isSelf) != 0 && !s.pushes.inbox.HasChunk(r.getID())
+	r.viaPrimary = scope == scopeGlobal && slices.IndexFunc(s.network.RankByHealth(s.node.Site, r.chunk.GetId()), s.network.IsSelf) != 0 && !s.pushes.inbox.HasChunk(r.getID())
 	if scope == scopeGlobal && !r.viaPrimary {
 		s.mirrorIfHot(ctx, r)
 	}
@@ -127,15 +122,15 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 
 // servePiece answers another volume's fetch. It neither coalesces nor caches, since the caller does both.
 func (s *server) servePiece(ctx context.Context, r chunkRange, scope pb.VolumeScope, send func(core.Blocks) error) error {
-	if r.length > maxPieceSize {
-		return core.Errorf(core.KindInvalid, "length %d exceeds the piece size %d", r.length, maxPieceSize)
+	if r.length > wan.MaxPieceSize {
+		return core.Errorf(core.KindInvalid, "length %d exceeds the piece size %d", r.length, wan.MaxPieceSize)
 	}
 	caller := transport.GetPeerIdentity(ctx).Site.Location()
 	if scope == scopeNode && caller != s.location {
 		return s.servePushedPiece(ctx, r, caller, send)
 	}
 	// The grant comes before the read, so that a queued request holds no memory.
-	err := s.network.acquireForRead(ctx, caller, r)
+	err := s.network.AcquireForRead(ctx, caller, r.getRemoteRange())
 	if err != nil || r.length == 0 && scope != scopeRelay {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -68,7 +67,7 @@ func (p plan) listLacking(held holdings) []holding {
 
 // isOwnCopy reports whether target is the copy for which p was made.
 func (s *server) isOwnCopy(p plan, target holding) bool {
-	return s.network.isSelf(target.peer) && target.Fragment == p.Fragment
+	return s.network.IsSelf(target.peer) && target.Fragment == p.Fragment
 }
 
 func (s *server) isSurplus(p plan) bool {
@@ -80,15 +79,6 @@ func (s *server) isMachineTargetOfOtherFragment(p plan) bool {
 	return slices.ContainsFunc(p.targets, func(target holding) bool {
 		return target.peer.Node.Machine == s.node.Machine && target.Fragment != p.Fragment
 	})
-}
-
-func (s *server) isUnavailable(peer *peers.Peer) bool {
-	return s.network.IsInactive(peer) || s.isLost(peer)
-}
-
-// isLost reports whether peer has been silent for longer than a reboot, so that its copies are replaced.
-func (s *server) isLost(peer *peers.Peer) bool {
-	return peer.IsSilentFor(time.Duration(s.endpoint.Config().RepairDelay))
 }
 
 // planConversions returns a plan for each of infos that should change its layout and can do so now. All
@@ -136,7 +126,7 @@ func (s *server) visitAllBatches(ctx context.Context, selectRanges rangeSelector
 func (s *server) convertDisk(ctx context.Context) error {
 	limiter := rate.NewLimiter(conversionRate, core.MaxChunkSize)
 	return s.visitAllBatches(ctx, s.listConvertibleRanges, func(infos []store.Info) (bool, error) {
-		placer := s.network.NewPlacer(s.isUnavailable)
+		placer := s.network.NewPlacer(s.network.IsUnavailable)
 		plans := s.planConversions(placer, infos)
 		plans = append(plans, s.planMigrations(placer, infos, plans)...)
 		batch := s.newMoveBatch(s.queryTargets(ctx, plans))
@@ -175,7 +165,7 @@ func isLastingFailure(err error) bool {
 
 // planRebalancing keeps each copy's layout, unless its conversion lacks only the deletion. Repairing it would undo that.
 func (s *server) planRebalancing(ctx context.Context, infos []store.Info) ([]plan, holdings) {
-	placer := s.network.NewPlacer(s.isUnavailable)
+	placer := s.network.NewPlacer(s.network.IsUnavailable)
 	plans, conversions := make([]plan, len(infos)), s.planConversions(placer, infos)
 	for index, info := range infos {
 		plans[index] = newPlan(placer, info, info.Fragment.Layout)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/storage/diskcache"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -28,7 +29,7 @@ func TestPiecesCoverTheMissingBlocksAndStartInOneFragment(t *testing.T) {
 		pieces, byteCount := whole.splitAtFragments(missing, pieceSize, layout)
 		for _, piece := range pieces {
 			_, runLength := layout.LocateBlock(chunkLength, piece.offset)
-			require.LessOrEqual(t, piece.length, min(runLength, maxPieceSize))
+			require.LessOrEqual(t, piece.length, min(runLength, wan.MaxPieceSize))
 			require.True(t, layout.IsCoded() || piece.length <= pieceSize)
 			require.Zero(t, piece.getBlocks()&^missing)
 			missing, byteCount = missing&^piece.getBlocks(), byteCount-int64(piece.length)
@@ -44,14 +45,14 @@ func TestFetchAsksTheHoldersOfAnotherSite(t *testing.T) {
 	c.waitForLayout(layout, chunk)
 	holders, n := c.listExpectedHolders(chunk, layout), c.servers["mtl-volume-1"].network
 	whole := newChunkRange(chunk.Chunk, core.AllLocations, classDemand)
-	pieces, _ := whole.splitAtFragments(whole.getBlocks(), maxPieceSize, n.selectFetchLayout(whole))
+	pieces, _ := whole.splitAtFragments(whole.getBlocks(), wan.MaxPieceSize, c.servers["mtl-volume-1"].selectFetchLayout(whole))
 	require.Len(t, pieces, layout.GetRequiredCount())
 	for index, piece := range pieces {
 		var names []string
 		c.waitUntil("the holder is first", func() bool { // A stall of this process makes any volume lag for a while.
 			names = nil
-			for r := range n.preferHolders(n.listDirectRoutes([]core.Location{lon}, chunk.GetId()), piece) {
-				names = append(names, r.peer.Node.Name)
+			for r := range n.PreferHolders(n.ListDirectRoutes([]core.Location{lon}, chunk.GetId()), piece.getRemoteRange()) {
+				names = append(names, r.Peer.Node.Name)
 			}
 			return names[0] == holders[index]
 		})

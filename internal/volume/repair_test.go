@@ -246,7 +246,7 @@ func TestRebalancingSkipsACopyThatArrivedAfterTheBatchQuery(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
 	chunk, sender := c.saveChunk(frameSize), c.servers["lon-volume-1"]
 	info := sender.disk.listCopies(chunk.Chunk)[0]
-	receiver := slices.DeleteFunc(sender.network.List(sender.node.Site), sender.network.isSelf)[0]
+	receiver := slices.DeleteFunc(sender.network.List(sender.node.Site), sender.network.IsSelf)[0]
 	flipBit(t, sender.node.DataDirectory, chunk, 0) // Any attempt to send this copy fails.
 	require.NoError(t, sender.ensureCopy(t.Context(), receiver, plan{Info: info}, &moveBatch{slotCount: 1}))
 }
@@ -256,7 +256,7 @@ func TestRebalancingThatSkipsABrieflySilentVolumeIsIncomplete(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
 	c.saveChunk(frameSize)
 	sender := c.servers["lon-volume-1"]
-	receiver := slices.DeleteFunc(sender.network.List(sender.node.Site), sender.network.isSelf)[0]
+	receiver := slices.DeleteFunc(sender.network.List(sender.node.Site), sender.network.IsSelf)[0]
 	c.stopVolume("lon-volume-2")
 	c.waitUntil("lon-volume-2 is silent", receiver.IsSilent)
 	if err := sender.rebalanceDisk(t.Context()); err == nil {
@@ -270,6 +270,6 @@ func TestVolumesThatRelyOnEachOtherKeepACopy(t *testing.T) {
 	chunk, first, second := c.saveChunk(1000), c.servers["lon-volume-1"], c.servers["lon-volume-2"]
 	info := first.disk.listCopies(chunk.Chunk)[0]
 	second.surplusCopies.Store(info.GetKey(), nil) // second has been confirmed by first, and is about to delete.
-	require.Error(t, first.deleteIfSurplus(t.Context(), newPlan(first.network.NewPlacer(first.network.isSelf), info, info.Fragment.Layout)))
+	require.Error(t, first.deleteIfSurplus(t.Context(), newPlan(first.network.NewPlacer(first.network.IsSelf), info, info.Fragment.Layout)))
 	require.Contains(t, c.listHolders(lon, chunk), first.node.Name)
 }

@@ -12,11 +12,12 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // queueReportDelay lets the heartbeats detect an outage before a save's wait is reported as a queue.
-const queueReportDelay = 2 * heartbeatInterval
+const queueReportDelay = 2 * wan.HeartbeatInterval
 
 // SaveChunk implements pb.VolumeServer. The data is requested only once memory is
 // reserved for it, which is the backpressure on writers.
@@ -33,7 +34,7 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	}
 	var candidates core.LocationSet
 	if !header.GetSiteOnly() {
-		candidates = s.network.getSaveLocations() & allowed
+		candidates = s.network.GetSaveLocations() & allowed
 		if err := s.checkOffSiteCandidates(candidates); core.GetKind(err) == core.KindUnreachable && header.GetMayDeferOffSiteCopy() {
 			candidates = 0
 		} else if err != nil {
@@ -88,8 +89,8 @@ func (s *server) reportQueueProgress(candidates core.LocationSet, startTime time
 		if time.Since(startTime) < queueReportDelay {
 			return latest
 		}
-		for location := range (candidates & s.network.getReachableLocations()).All() {
-			if progressTime := s.network.links[location][outbound].demandProgress.GetTime(); progressTime.After(startTime) && progressTime.After(latest) {
+		for location := range (candidates & s.network.GetReachableLocations()).All() {
+			if progressTime := s.network.GetLink(location, wan.Outbound).DemandProgress.GetTime(); progressTime.After(startTime) && progressTime.After(latest) {
 				latest = progressTime
 			}
 		}
@@ -103,24 +104,10 @@ func (s *server) checkOffSiteCandidates(candidates core.LocationSet) error {
 	if candidates == 0 {
 		return core.Errorf(core.KindUnprotected, "no other site or bucket may hold a second copy; add one, or use `durability: site`")
 	}
-	if !slices.ContainsFunc(slices.Collect(candidates.All()), s.network.isReachable) {
-		return core.NewOutageError(s.network.getOutageDuration(candidates), "no other site or bucket is reachable for the off-site copy")
+	if !slices.ContainsFunc(slices.Collect(candidates.All()), s.network.IsReachable) {
+		return core.NewOutageError(s.network.GetOutageDuration(candidates), "no other site or bucket is reachable for the off-site copy")
 	}
 	return nil
-}
-
-// getOutageDuration returns how long nothing at any of locations has answered.
-func (n *network) getOutageDuration(locations core.LocationSet) time.Duration {
-	var durations []time.Duration
-	for location := range locations.All() {
-		for _, monitor := range n.listMonitors(location) {
-			durations = append(durations, monitor.GetOutageDuration())
-		}
-	}
-	if len(durations) == 0 {
-		return 0
-	}
-	return slices.Min(durations)
 }
 
 // saveCopy stores content in this site and, in parallel, at one of candidates if there are any.
@@ -133,10 +120,10 @@ func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates cor
 	if candidates != 0 {
 		copies.Go(func() error {
 			defer reportQueue()()
-			routes := s.network.listDirectRoutes(s.sortSaveLocations(candidates, core.LocationSet(header.GetPreferredLocations())), content.ID[:])
-			location, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (core.Location, error) {
-				attempted.Or(uint64(core.NewLocationSet(r.location)))
-				return r.location, s.network.sendCopyForPush(ctx, r, content, classDemand, header.GetPush())
+			routes := s.network.ListDirectRoutes(s.sortSaveLocations(candidates, core.LocationSet(header.GetPreferredLocations())), content.ID[:])
+			location, err := wan.HedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r wan.Route) (core.Location, error) {
+				attempted.Or(uint64(core.NewLocationSet(r.Location)))
+				return r.Location, s.network.SendCopyForPush(ctx, r, content, classDemand, header.GetPush())
 			})
 			locations = locations.With(location)
 			return err
@@ -156,8 +143,8 @@ func (s *server) sortSaveLocations(candidates, preferred core.LocationSet) []cor
 			unable = unable.With(location)
 		}
 	}
-	transit := candidates & s.network.getForeignTransitSites() &^ unable
-	return slices.Concat(s.network.sortByDelay(candidates&^unable&^transit, preferred, outbound), slices.Collect(transit.All()), slices.Collect(unable.All()))
+	transit := candidates & s.network.GetForeignTransitSites() &^ unable
+	return slices.Concat(s.network.SortByDelay(candidates&^unable&^transit, preferred, wan.Outbound), slices.Collect(transit.All()), slices.Collect(unable.All()))
 }
 
 func isUnableToStore(peer *peers.Peer) bool { return peer.IsSuspected() || isFull(peer) }

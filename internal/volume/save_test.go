@@ -96,7 +96,7 @@ func TestSaveWhileCutOff(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 1})
 	c.cutLink("lon", "mtl")
-	c.waitUntil("the outage is known", func() bool { return !c.servers["lon-volume-1"].network.isReachable(mtl) })
+	c.waitUntil("the outage is known", func() bool { return !c.servers["lon-volume-1"].network.IsReachable(mtl) })
 	var waitingSave errgroup.Group
 	waitingSave.Go(func() error { return c.trySave(t.Context(), newTestChunk(frameSize), mtl) })
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
@@ -169,7 +169,7 @@ func TestInvalidAndForbiddenRequestsAreRefused(t *testing.T) {
 	coretest.RequireKind(t, core.KindPermission, mount.DeleteFromVolume(ctx, "lon-volume-1", []*pb.ChunkDeletion{{Id: chunk.GetId()}}))
 	coretest.RequireKind(t, core.KindPermission, mount.Replicate(ctx, chunk.Chunk, core.AllLocations, lon, classDemand))
 	readDirectly := func(site core.Location, scope pb.VolumeScope, offset int) error {
-		request := newChunkRange(chunk.Chunk, core.AllLocations, classDemand).skipBytes(offset).encodeRequest(scope, 0)
+		request := newChunkRange(chunk.Chunk, core.AllLocations, classDemand).skipBytes(offset).getRemoteRange().EncodeRequest(scope, 0)
 		_, err := volumeclient.ReadBlocks(ctx, mount.GetDirectory().List(core.SiteID(site))[0].Control, request)
 		return err
 	}

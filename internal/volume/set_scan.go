@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -61,7 +62,7 @@ type peerSet struct {
 // runIndexMigration indexes by group the copies from before cluster version 5, in half of the committer's time.
 func (s *server) runIndexMigration(ctx context.Context) {
 	for pause := time.Duration(0); !s.disk.store.HasGroupIndex() && core.Sleep(ctx, pause) == nil; {
-		if pause = heartbeatInterval / 4; !s.disk.store.TracksChanges() || s.disk.store.IsCompactionBehind() {
+		if pause = wan.HeartbeatInterval / 4; !s.disk.store.TracksChanges() || s.disk.store.IsCompactionBehind() {
 			continue
 		}
 		startTime := time.Now()
@@ -176,7 +177,7 @@ func getExample(set store.CopySet) store.Info {
 // listUnbalancedRanges returns the copies that rebalancing must visit, the least protected first. Its
 // error does not invalidate them: a volume that is not down has failed to answer, and may lack others.
 func (s *server) listUnbalancedRanges(ctx context.Context, digests []store.SetDigest) ([]setRange, error) {
-	placer := s.network.NewPlacer(s.isUnavailable)
+	placer := s.network.NewPlacer(s.network.IsUnavailable)
 	var surplus, held []setRange
 	for _, digest := range digests {
 		p, r := newPlan(placer, getExample(digest.CopySet), digest.Fragment.Layout), setRange{SetDigest: digest}
@@ -264,7 +265,7 @@ func (s *server) narrowRanges(ctx context.Context, ranges []setRange) (narrowed 
 
 // listConvertibleRanges returns the sets that may have a copy of another layout than the site's, or on its former holder.
 func (s *server) listConvertibleRanges(_ context.Context, digests []store.SetDigest) (ranges []setRange, _ error) {
-	placer, layout := s.network.NewPlacer(s.isUnavailable), s.getSiteLayout()
+	placer, layout := s.network.NewPlacer(s.network.IsUnavailable), s.getSiteLayout()
 	for _, digest := range digests {
 		isConvertible := digest.Fragment.Layout != layout && (digest.Fragment.IsCoded() || digest.LargeCount > 0 && s.endpoint.Config().UsesErasureCoding())
 		if isConvertible || s.network.MayHaveUngroupedChunks() && s.isSurplus(newPlan(placer, getExample(digest.CopySet), digest.Fragment.Layout)) {

@@ -291,7 +291,7 @@ func TestBucketSweepResumesAfterAnError(t *testing.T) {
 		c.saveChunk(100, core.LocationBucket)
 	}
 	var keys []s3.ObjectKey
-	for key, err := range s.network.bucket.ListChunks(t.Context(), 0, s3.ShardCount) {
+	for key, err := range s.network.Bucket.ListChunks(t.Context(), 0, s3.ShardCount) {
 		require.NoError(t, err)
 		keys = append(keys, key)
 	}

@@ -29,7 +29,7 @@ func (s *server) getStampStorage(location core.Location) (stampStorage, error) {
 	switch {
 	case location == s.location:
 		return s.stampFile, nil
-	case location == core.LocationBucket && s.network.bucket != nil:
+	case location == core.LocationBucket && s.network.Bucket != nil:
 		return stampObject{network: s.network, site: s.node.Site}, nil
 	}
 	return nil, core.Errorf(core.KindInvalid, "volume %s has no store at location %s", s.node.Name, s.getLocationName(location))
@@ -93,7 +93,7 @@ func (s *server) checkChunksForDeletion(ctx context.Context, location core.Locat
 
 // checkMutualRetirement refuses while a retired site has retired this one too. Both then use the bucket, with different namespaces.
 func (s *server) checkMutualRetirement(ctx context.Context) error {
-	for _, site := range s.network.siteState.Load().GetSites() {
+	for _, site := range s.network.GetSiteState().GetSites() {
 		if !site.GetRetired() {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -23,14 +24,14 @@ const (
 
 // stampObject is the stampStorage of one site's objects in the bucket.
 type stampObject struct {
-	network *network
+	network *wan.Network
 	site    core.SiteID
 }
 
 func (o stampObject) getKey() string { return stampKeyPrefix + strconv.Itoa(int(o.site)) }
 
 func (o stampObject) readStamp(ctx context.Context) (*pb.StoreStamp, error) {
-	return hedgeRoutes(ctx, o.network, slices.Values([]route{{location: core.LocationBucket}}), func(ctx context.Context, _ route) (*pb.StoreStamp, error) {
+	return wan.HedgeRoutes(ctx, o.network, slices.Values([]wan.Route{{Location: core.LocationBucket}}), func(ctx context.Context, _ wan.Route) (*pb.StoreStamp, error) {
 		stamp, err := o.downloadOrCreateStamp(ctx)
 		if core.GetKind(err) == core.KindConflict { // A concurrent reader has created it.
 			return o.downloadOrCreateStamp(ctx)
@@ -76,7 +77,7 @@ func (o stampObject) readStampOfSite(ctx context.Context, site core.SiteID) (*pb
 // replaceStamp needs no If-Match, which not every service has. If a deposed leader's
 // write overtakes its successor's, the stamp is older, but still a lower bound.
 func (o stampObject) replaceStamp(ctx context.Context, previous, stamp *pb.StoreStamp) error {
-	return o.network.callUnlessDown(ctx, route{location: core.LocationBucket}, func(ctx context.Context) error {
+	return o.network.CallUnlessDown(ctx, wan.Route{Location: core.LocationBucket}, func(ctx context.Context) error {
 		current, err := o.downloadStamp(ctx, o.getKey())
 		if condition, isUnstamped := getReplacementCondition(err); isUnstamped && previous.GetSite() == 0 {
 			return o.uploadStamp(ctx, stamp, condition)
@@ -92,7 +93,7 @@ func (o stampObject) replaceStamp(ctx context.Context, previous, stamp *pb.Store
 }
 
 func (o stampObject) downloadStamp(ctx context.Context, key string) (*pb.StoreStamp, error) {
-	encoded, _, err := o.network.bucket.GetObject(ctx, key)
+	encoded, _, err := o.network.Bucket.GetObject(ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -105,11 +106,11 @@ func (o stampObject) downloadStamp(ctx context.Context, key string) (*pb.StoreSt
 
 // confirmContent fails unless the object itself is content, and not only one download of it. An undecodable object is replaced.
 func (o stampObject) confirmContent(ctx context.Context, key string, content []byte) error {
-	repeated, _, err := o.network.bucket.GetObject(ctx, key)
+	repeated, _, err := o.network.Bucket.GetObject(ctx, key)
 	if err != nil {
 		return err
 	}
-	for object, err := range o.network.bucket.ListObjects(ctx, key) {
+	for object, err := range o.network.Bucket.ListObjects(ctx, key) {
 		if err != nil || object.Key == key && object.Size == int64(len(content)) && bytes.Equal(repeated, content) {
 			return err
 		}
@@ -120,10 +121,10 @@ func (o stampObject) confirmContent(ctx context.Context, key string, content []b
 func (o stampObject) uploadStamp(ctx context.Context, stamp *pb.StoreStamp, condition s3.Condition) error {
 	encoded, err := protojson.Marshal(stamp)
 	if err == nil {
-		_, err = o.network.bucket.PutObject(ctx, o.getKey(), encoded, condition)
+		_, err = o.network.Bucket.PutObject(ctx, o.getKey(), encoded, condition)
 	}
 	if err == nil {
-		_ = o.network.bucket.DeleteHiddenVersions(ctx, o.getKey()) // The next upload repeats it.
+		_ = o.network.Bucket.DeleteHiddenVersions(ctx, o.getKey()) // The next upload repeats it.
 	}
 	return err
 }
@@ -146,7 +147,7 @@ func (o stampObject) addAdoptedIdentity(ctx context.Context, provisional *pb.Sto
 // listStamps yields the stamps of all sites, except the undecodable ones.
 func (o stampObject) listStamps(ctx context.Context) iter.Seq2[*pb.StoreStamp, error] {
 	return func(yield func(*pb.StoreStamp, error) bool) {
-		for object, err := range o.network.bucket.ListObjects(ctx, stampKeyPrefix) {
+		for object, err := range o.network.Bucket.ListObjects(ctx, stampKeyPrefix) {
 			var stamp *pb.StoreStamp
 			if err == nil {
 				stamp, err = o.downloadStamp(ctx, object.Key)
@@ -164,6 +165,6 @@ func (o stampObject) buildProvisionalStamp(ctx context.Context) (*pb.StoreStamp,
 	for other, err := range o.listStamps(ctx) {
 		return &pb.StoreStamp{StreamIds: other.GetStreamIds(), WitnessChunkIds: other.GetWitnessChunkIds(), Sample: other.GetSample()}, err
 	}
-	sample, err := o.network.bucket.SampleChunks(ctx, bucketSampleSize)
+	sample, err := o.network.Bucket.SampleChunks(ctx, bucketSampleSize)
 	return &pb.StoreStamp{Sample: sample}, err
 }

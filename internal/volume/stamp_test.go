@@ -64,7 +64,7 @@ func TestBackupReplacesOnlyAnEarlierStampOfItsNamespace(t *testing.T) {
 func TestUndecodableStampOfAnotherSiteCountsAsMissing(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true}).servers["lon-volume-1"]
-	_, err := s.network.bucket.PutObject(t.Context(), stampKeyPrefix+"2", []byte("{corrupt"), s3.Unconditional)
+	_, err := s.network.Bucket.PutObject(t.Context(), stampKeyPrefix+"2", []byte("{corrupt"), s3.Unconditional)
 	require.NoError(t, err)
 	stamp, err := s.ReadStamp(t.Context(), &pb.ReadStampRequest{Location: uint32(core.LocationBucket), Site: 2})
 	require.NoError(t, err)
@@ -76,7 +76,7 @@ func TestConcurrentReadersOfAnUnstampedBucketAllGetAStamp(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true})
 	c.saveChunk(frameSize, core.LocationBucket)
 	object := stampObject{network: c.servers["lon-volume-1"].network, site: core.SiteID(lon)}
-	require.NoError(t, object.network.bucket.DeleteObjects(t.Context(), []string{object.getKey()}))
+	require.NoError(t, object.network.Bucket.DeleteObjects(t.Context(), []string{object.getKey()}))
 	stamps := make([]*pb.StoreStamp, 8)
 	var reads errgroup.Group
 	for index := range stamps {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -33,10 +34,10 @@ func (s *server) getDiskDelay() time.Duration {
 }
 
 func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
-	space, usage, reachable := s.disk.getSpace(), s.disk.store.GetUsage(), s.network.getReachableLocations()
+	space, usage, reachable := s.disk.getSpace(), s.disk.store.GetUsage(), s.network.GetReachableLocations()
 	status := &pb.VolumeStatus{
 		Node:                s.node.Name,
-		State:               s.network.siteState.Load().GetNodeStates()[s.node.Name],
+		State:               s.network.GetSiteState().GetNodeStates()[s.node.Name],
 		Incarnation:         s.incarnation,
 		CapacityBytes:       uint64(space.capacity),
 		AvailableBytes:      uint64(max(space.available, 0)),
@@ -46,7 +47,7 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 		ChunkCount:          uint64(usage.ChunkCount),
 		CacheBytes:          uint64(s.disk.cache.GetSize()),
 		ReachableLocations:  uint64(reachable),
-		SiteHealthDigest:    s.network.getSiteHealthDigest(reachable),
+		SiteHealthDigest:    s.network.GetSiteHealthDigest(reachable),
 		SweptPolicyRevision: s.sweptPolicyRevision.Load(),
 		DamagedChunkCount:   uint64(s.repairs.getLength()),
 		StripeLayout:        s.getSiteLayout().GetFragment(0).Pack(),
@@ -59,14 +60,14 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 	}
 	status.StampBackupError, status.StoreProgress = s.stampFile.backup.getProblem(), s.describeProgress()
 	status.LastRebalance = cmp.Or(s.lastRebalance.Load(), &pb.RebalanceRecord{})
-	status.BucketError, status.BucketSweptPolicyRevision = s.network.describeBucketProblem(), new(s.bucketSweptPolicyRevision.Load())
-	for location := range s.network.getRemoteLocations().All() {
+	status.BucketError, status.BucketSweptPolicyRevision = s.network.DescribeBucketProblem(), new(s.bucketSweptPolicyRevision.Load())
+	for location := range s.network.GetRemoteLocations().All() {
 		status.Links = append(status.Links, &pb.VolumeLinkStatus{
 			Location:             uint32(location),
 			Reachable:            reachable.Contains(location),
-			RoundTripNanoseconds: int64(s.network.getRoundTrip(location)),
-			SentBytes:            s.network.links[location][outbound].byteCount.Load(),
-			ReceivedBytes:        s.network.links[location][inbound].byteCount.Load(),
+			RoundTripNanoseconds: int64(s.network.GetRoundTrip(location)),
+			SentBytes:            s.network.GetLink(location, wan.Outbound).TransferredBytes.Load(),
+			ReceivedBytes:        s.network.GetLink(location, wan.Inbound).TransferredBytes.Load(),
 		})
 	}
 	return status

@@ -14,15 +14,15 @@ import (
 // readOverStreams reads r from the volumes of its placement group, as a client of this site does.
 func (s *server) readOverStreams(ctx context.Context, r chunkRange, layout stripe.Layout) (core.Blocks, error) {
 	byteRange := stripereader.Range{Chunk: r.chunk, Offset: r.offset, Length: r.length, Allowed: r.allowed, Class: r.class}
-	sources := stripereader.SelectSources(s.network.Directory, s.isUnavailable, r.chunk.GetId(), layout)
-	return s.network.siteClient.GetStripeReader().ReadRange(ctx, byteRange, sources, s.startFragmentRead)
+	sources := stripereader.SelectSources(s.network.Directory, s.network.IsUnavailable, r.chunk.GetId(), layout)
+	return s.network.SiteClient.GetStripeReader().ReadRange(ctx, byteRange, sources, s.startFragmentRead)
 }
 
 // startFragmentRead is a stripereader.StartFunction that reads this volume's own fragments without a connection.
 func (s *server) startFragmentRead(node config.Node, read fragmentstream.Read) {
 	if node.Name != s.node.Name {
 		fragmentReads.WithLabelValues("sibling").Inc()
-		s.network.siteClient.GetReadStreams().StartRead(node, read)
+		s.network.SiteClient.GetReadStreams().StartRead(node, read)
 		return
 	}
 	read.Buffer.Retain()

@@ -43,7 +43,7 @@ func (r chunkRange) getFragmentLength() int {
 
 // readFragment returns the verified range r of a fragment on peer.
 func (s *server) readFragment(ctx context.Context, peer *peers.Peer, r chunkRange) (core.Blocks, error) {
-	if s.network.isSelf(peer) {
+	if s.network.IsSelf(peer) {
 		return s.readDurableCopy(r)
 	}
 	fragmentReads.WithLabelValues("sibling").Inc()
@@ -73,7 +73,7 @@ func (s *server) readLocally(ctx context.Context, r chunkRange) (core.Blocks, er
 	for _, info := range s.disk.listCopies(r.chunk) {
 		if fragment, runLength := info.Fragment.LocateBlock(int(info.Length), r.offset); fragment == info.Fragment && fragment.IsCoded() {
 			reader := s.newExpectedReader(r.limitLength(runLength), fragment.Layout)
-			reader.holders[fragment.Index] = s.network.self
+			reader.holders[fragment.Index] = s.network.Self
 			blocks, err = reader.readBlocks(ctx)
 			readBytes.WithLabelValues("store").Add(float64(len(blocks.Data)))
 			break
@@ -185,7 +185,7 @@ type stripeReader struct {
 type fragmentRun struct{ index, start, end int }
 
 func (s *server) newExpectedReader(r chunkRange, layout stripe.Layout) *stripeReader {
-	sources := stripereader.SelectSources(s.network.Directory, s.isUnavailable, r.chunk.GetId(), layout)
+	sources := stripereader.SelectSources(s.network.Directory, s.network.IsUnavailable, r.chunk.GetId(), layout)
 	return &stripeReader{server: s, source: r, layout: layout, holders: sources.Holders, listAlternates: sources.ListAlternates, skipsSilent: true}
 }
 
@@ -239,7 +239,7 @@ func (r *stripeReader) readRun(ctx context.Context, run fragmentRun) (core.Block
 // readOrReconstruct reconstructs run only if its holder fails or is suspected.
 func (r *stripeReader) readOrReconstruct(ctx context.Context, run fragmentRun) (core.Blocks, error) {
 	attempts := append(r.listAttempts(ctx, run), peers.Attempt[indexedBlocks]{
-		Monitor: r.server.network.self.Monitor, Run: func(context.Context) (indexedBlocks, error) { return r.reconstructRun(ctx, run) },
+		Monitor: r.server.network.Self.Monitor, Run: func(context.Context) (indexedBlocks, error) { return r.reconstructRun(ctx, run) },
 	})
 	result, err := peers.Hedge(ctx, slices.Values(attempts))
 	return result.Blocks, err
@@ -252,7 +252,7 @@ type indexedBlocks struct {
 
 // listAttempts returns the attempt to read run from a volume that stores it, or none. The read is shared, and so ends only with ctx.
 func (r *stripeReader) listAttempts(ctx context.Context, run fragmentRun) []peers.Attempt[indexedBlocks] {
-	holder, monitor := r.holders[run.index], r.server.network.self.Monitor
+	holder, monitor := r.holders[run.index], r.server.network.Self.Monitor
 	if holder != nil && (!r.skipsSilent || !holder.IsSilent()) {
 		monitor = holder.Monitor
 	} else if holder = nil; r.listAlternates == nil {
@@ -271,7 +271,7 @@ func (r *stripeReader) readStoredRun(ctx context.Context, holder *peers.Peer, ru
 	request.fragment, request.offset, request.length = r.layout.GetFragment(run.index), run.start, run.end-run.start
 	var readErr error
 	for peer := range r.listSources(holder, run.index) {
-		ctx, cancel := cancelOnSilenceIf(ctx, peer, (r.skipsSilent || peer != holder) && !r.server.network.isSelf(peer))
+		ctx, cancel := cancelOnSilenceIf(ctx, peer, (r.skipsSilent || peer != holder) && !r.server.network.IsSelf(peer))
 		blocks, err := r.server.readFragment(ctx, peer, request)
 		cancel()
 		if err == nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -70,7 +71,7 @@ func (s *server) SaveStripe(stream pb.Volume_SaveStripeServer) error {
 	}
 	stripeSaves.WithLabelValues("saved").Inc()
 	saveSeconds.Observe(time.Since(startTime).Seconds())
-	s.network.links[save.location][outbound].demandProgress.Record()
+	s.network.GetLink(save.location, wan.Outbound).DemandProgress.Record()
 	return stream.Send(&pb.SaveStripeResponse{Locations: uint64(core.NewLocationSet(s.location, save.location))})
 }
 
@@ -87,7 +88,7 @@ type stripeSave struct {
 }
 
 func (s *stripeSave) getCandidates() core.LocationSet {
-	return s.network.getSaveLocations() & s.network.getReachableLocations() & core.LocationSet(s.header.GetAllowedLocations())
+	return s.network.GetSaveLocations() & s.network.GetReachableLocations() & core.LocationSet(s.header.GetAllowedLocations())
 }
 
 // selectLocation declines a save that belongs in the bucket, which takes only whole chunks, and one that this site cannot code now.
@@ -124,12 +125,12 @@ func (s *stripeSave) waitForAdmission(ctx context.Context, isBulk bool, startTim
 	if s.direct = s.planDirectRoute(); s.direct != nil {
 		grantSize = s.layout.GetWidth() * s.layout.GetFragmentLength(s.length)
 	}
-	endTransfer := s.network.beginTransfer(s.location, outbound, s.length)
+	endTransfer := s.network.BeginTransfer(s.location, wan.Outbound, s.length)
 	release = sync.OnceFunc(func() {
 		endTransfer()
 		leaveWindow()
 	})
-	if err := s.network.acquireBandwidth(ctx, s.location, outbound, class, core.ChunkID(s.header.GetChunk().GetId()), grantSize); err != nil {
+	if err := s.network.AcquireBandwidth(ctx, s.location, wan.Outbound, class, core.ChunkID(s.header.GetChunk().GetId()), grantSize); err != nil {
 		release()
 		return nil, err
 	}
@@ -155,13 +156,13 @@ func (s *stripeSave) enterWindow(ctx context.Context, isBulk bool) (leave func()
 
 // getPacedDuration returns the time on the link that the chunk's grant covers.
 func (s *stripeSave) getPacedDuration() time.Duration {
-	return time.Duration(float64(s.length) / (s.network.getBandwidth(s.location) * pacer.BulkShare) * float64(time.Second))
+	return time.Duration(float64(s.length) / (s.network.GetBandwidth(s.location) * pacer.BulkShare) * float64(time.Second))
 }
 
 // getFragmentInterval spreads a chunk over getPacedDuration, unless that is no longer than a piece's.
 func (s *stripeSave) getFragmentInterval() time.Duration {
 	duration := s.getPacedDuration()
-	if duration <= maxPieceDuration {
+	if duration <= wan.MaxPieceDuration {
 		return 0
 	}
 	return duration / time.Duration(s.layout.GetRequiredCount())
@@ -169,7 +170,7 @@ func (s *stripeSave) getFragmentInterval() time.Duration {
 
 // executePlan returns once the chunk is durable at s.location, with the writer's report if that has shown it.
 func (s *stripeSave) executePlan(ctx context.Context) (*pb.SaveStripeRequest, error) {
-	assembler := s.network.selectAssembler(core.SiteID(s.location), s.header.GetChunk())
+	assembler := s.network.SelectAssembler(core.SiteID(s.location), s.header.GetChunk())
 	if assembler == nil {
 		return nil, errStripeDeclined
 	}

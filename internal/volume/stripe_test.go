@@ -337,7 +337,7 @@ func TestConversionKeepsWholeCopiesWhileAFragmentIsCorrupt(t *testing.T) {
 	flipBit(t, c.GetNode(holders[0]).DataDirectory, chunk, 0)
 	c.putFragment(holders[1], chunk, stripe.Fragment{}, store.Stamp{Lease: testLease})
 	s := c.servers[holders[1]]
-	require.Error(t, s.deleteIfSurplus(t.Context(), newPlan(s.network.NewPlacer(s.isUnavailable), s.disk.listCopies(chunk.Chunk)[0], layout)))
+	require.Error(t, s.deleteIfSurplus(t.Context(), newPlan(s.network.NewPlacer(s.network.IsUnavailable), s.disk.listCopies(chunk.Chunk)[0], layout)))
 	require.Contains(t, c.listFragments(chunk)[holders[1]], stripe.Fragment{})
 }
 

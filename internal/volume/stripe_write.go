@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/stripewriter"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -70,7 +71,7 @@ func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stri
 func (s *server) storeFragments(ctx context.Context, fragments []chunkCopy) error {
 	info, layout := fragments[0].Info, fragments[0].Fragment.Layout
 	info.Fragment = stripe.Fragment{}
-	placer := s.network.NewPlacer(func(peer *peers.Peer) bool { return s.isUnavailable(peer) || isFull(peer) })
+	placer := s.network.NewPlacer(func(peer *peers.Peer) bool { return s.network.IsUnavailable(peer) || isFull(peer) })
 	sendContext, cancel := context.WithCancel(s.fetcher.lifetime)
 	writer := stripewriter.New(sendContext, placer.SelectGroup(info.ID[:], layout), s.network.GetStoreTolerance(), func(ctx context.Context, peer *peers.Peer, index int, report func(error)) {
 		s.sendFragment(ctx, peer, fragments[index], report)
@@ -113,7 +114,7 @@ func (s *server) storeFragments(ctx context.Context, fragments []chunkCopy) erro
 
 // sendFragment is storeOnVolume that does not wait.
 func (s *server) sendFragment(ctx context.Context, peer *peers.Peer, fragment chunkCopy, report func(error)) {
-	if s.network.isSelf(peer) || !s.acceptsFragmentStreams() {
+	if s.network.IsSelf(peer) || !s.acceptsFragmentStreams() {
 		go func() { report(s.storeOnVolume(ctx, peer, fragment, classDemand)) }()
 		return
 	}
@@ -178,7 +179,7 @@ func (s *server) rebuildFragments(ctx context.Context, chunk *pb.Chunk, stamp st
 	for _, target := range targets {
 		sends.Go(func() error {
 			maintainedChunks.WithLabelValues("rebuilt").Inc()
-			return s.network.callUnlessDown(ctx, route{s.location, target.peer, scopeNode}, func(ctx context.Context) error {
+			return s.network.CallUnlessDown(ctx, wan.Route{Location: s.location, Peer: target.peer, Scope: scopeNode}, func(ctx context.Context) error {
 				return s.storeOnVolume(ctx, target.peer, fragments[target.Fragment.Index], classRepair)
 			})
 		})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -49,7 +50,7 @@ func (s *server) runSweeps(ctx context.Context) {
 // sweepDisk deletes the copies that the namespace declares garbage. A deletion needs an explicit chunk status
 // on that copy, so a failed or partial check deletes nothing. It resumes after an error or a restart.
 func (s *server) sweepDisk(ctx context.Context) error {
-	document, progress := s.network.siteState.Load().GetPolicy(), s.disk.store.GetSweepProgress()
+	document, progress := s.network.GetSiteState().GetPolicy(), s.disk.store.GetSweepProgress()
 	if err := s.sweepCache(ctx); err != nil {
 		return err
 	}
@@ -64,7 +65,7 @@ func (s *server) sweepDisk(ctx context.Context) error {
 	if err := s.disk.store.SetSweepProgress(progress); err != nil {
 		return err
 	}
-	volumeCount := s.network.countVolumes(s.node.Site)
+	volumeCount := s.network.CountVolumes(s.node.Site)
 	limiter := rate.NewLimiter(min(sweepRate, siteSweepRate/rate.Limit(volumeCount)), sweepBurst)
 	err := s.scanInventory(ctx, after, func(infos []store.Info) error {
 		_, undecided, err := s.sweepBatch(ctx, limiter, infos)
@@ -92,8 +93,8 @@ func (s *server) sweepDisk(ctx context.Context) error {
 func (s *server) runUncheckedSweeps(ctx context.Context) {
 	var nextTime time.Time
 	var residencyRevision uint64
-	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
-		state, startTime := s.network.siteState.Load(), time.Now()
+	core.RunPeriodically(ctx, wan.HeartbeatInterval/2, func() {
+		state, startTime := s.network.GetSiteState(), time.Now()
 		if state == nil || !s.disk.store.TracksChanges() || startTime.Before(nextTime) && state.GetPolicy().GetResidencyRevision() == residencyRevision {
 			return
 		}
@@ -110,7 +111,7 @@ func (s *server) runUncheckedSweeps(ctx context.Context) {
 // sweepUnchecked is sweepDisk for the copies that the namespace has not declared needed since they were stored.
 // The deletion queue names each of the others when its time comes, unless the disk or the namespace is rolled back.
 func (s *server) sweepUnchecked(ctx context.Context) error {
-	document := s.network.siteState.Load().GetPolicy()
+	document := s.network.GetSiteState().GetPolicy()
 	if document.GetResidencyRevision() > s.sweeps.checkedPolicyRevision.Load() {
 		if err := s.sweepCache(ctx); err != nil {
 			return err

@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/volume/tracker"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -44,7 +45,7 @@ type server struct {
 	disk        *disk
 	stampFile   *stampFile
 	admission   storeAdmission
-	network     *network
+	network     *wan.Network
 	fetcher     *fetcher
 	pushes      *pushState
 	repairs     repairQueue
@@ -126,7 +127,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		presyncStragglerMemory: semaphore.NewWeighted(presyncWindowSize),
 		extraVerificationReads: semaphore.NewWeighted(maxExtraVerificationReads),
 	}
-	s.network, err = newNetwork(endpoint, node)
+	s.network, err = wan.NewNetwork(endpoint, node, s.admitBucket)
 	if err != nil {
 		return nil, err
 	}
@@ -145,8 +146,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	}
 	s.compareDiskIdentity()
 	s.network.SetClusterVersion(s.disk.store.GetClusterVersion())
-	s.network.admitBucket = s.admitBucket
-	s.fetcher = newFetcher(s.disk, linkMemory, s.network.getPieceSize, s.downloadPiece)
+	s.fetcher = newFetcher(s.disk, linkMemory, s.network.GetPieceSize, s.downloadPiece)
 	return s, nil
 }
 
@@ -155,7 +155,7 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 	ctx, cancel := context.WithCancel(ctx)
 	s.fetcher.lifetime = ctx
 	var tasks sync.WaitGroup
-	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.network.reportLosses, s.followSiteState, s.runAdmission, s.runRepairs, s.runIndexMigration, s.runPushCollections) {
+	for _, task := range append(periodicTasks, s.network.RunHeartbeats, s.network.ReportLosses, s.followSiteState, s.runAdmission, s.runRepairs, s.runIndexMigration, s.runPushCollections) {
 		tasks.Go(func() { task(ctx) })
 	}
 	grpcServer := s.endpoint.NewServer(newAccessRules(), transport.WithPrecondition(s.checkDiskAdmission)...)
@@ -167,12 +167,12 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 		}
 	})
 	pb.RegisterVolumeServer(grpcServer, s)
-	pb.RegisterArchiveStoreServer(grpcServer, archiveStore{network: s.network})
+	pb.RegisterArchiveStoreServer(grpcServer, wan.NewArchiveStore(s.network))
 	err := s.endpoint.Serve(ctx, grpcServer)
 	cancel()
 	tasks.Wait()
 	s.fetcher.goroutines.Wait()
-	s.network.closeConnections()
+	s.network.CloseConnections()
 	return errors.Join(err, s.disk.store.Close())
 }
 
@@ -218,7 +218,7 @@ func (s *server) followSiteState(ctx context.Context) {
 		if state, err := s.meta.GetSiteState(ctx); err == nil {
 			s.applyClusterVersion(state.GetClusterVersion())
 			s.pushes.inbox.SetResidencyRevision(state.GetPolicy().GetResidencyRevision()) // Before a sweep can report that revision.
-			s.network.setSiteState(state)
+			s.network.SetSiteState(state)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/wan"
 )
 
 const writeProbeName = "write-probe"
@@ -26,7 +27,7 @@ func isDiskFailure(err error) bool {
 
 // runWriteProbes probes the disk after a failed write, until a probe passes.
 func (d *disk) runWriteProbes(ctx context.Context) {
-	core.RunPeriodically(ctx, heartbeatInterval, func() {
+	core.RunPeriodically(ctx, wan.HeartbeatInterval, func() {
 		if !d.writes.isSuspected.Swap(false) && d.writes.failure.Load() == nil {
 			return
 		}

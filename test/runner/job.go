@@ -26,7 +26,7 @@ var (
 	// sequentialPackages start no goroutine, and the race detector makes their tests ten times slower.
 	sequentialPackages = []string{"internal/meta/namespace", "internal/devtools/simulation"}
 	// timeBoundPackages check time bounds that clockPattern does not find.
-	timeBoundPackages = []string{"internal/volume", "test/promises"}
+	timeBoundPackages = []string{"internal/volume", "internal/volume/wan", "test/promises"}
 	// clockPattern matches a script or a file of cluster tests that measures time, itself or through a helper, or that says so.
 	clockPattern = regexp.MustCompile(`time\.(Since|monotonic|time|perf_counter)\(|# Time bound|\b(call_timed|time_call|check_calls_during_fsync|requireDelivery|assertFailure)\(`)
 )

@@ -1,10 +1,11 @@
-package volume
+package wan
 
 import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,8 +17,11 @@ import (
 // site, and one sample volume of every other site. The sample's answer has a digest of that site's own
 // heartbeats. All volumes of that site are probed only if the digest has changed or the answer is overdue.
 
+// HeartbeatInterval is the time between two heartbeats of a volume.
+const HeartbeatInterval = time.Second
+
 // sampleMargin is how much longer than its round trip a sample may take.
-const sampleMargin = heartbeatInterval / 20
+const sampleMargin = HeartbeatInterval / 20
 
 // siteSampler is the state of the heartbeats to one other site.
 type siteSampler struct {
@@ -25,15 +29,15 @@ type siteSampler struct {
 	digest uint64     // Of the previous sample.
 }
 
-// runHeartbeats also keeps the bulk connections open.
-func (n *network) runHeartbeats(ctx context.Context) {
+// RunHeartbeats also keeps the bulk connections open.
+func (n *Network) RunHeartbeats(ctx context.Context) {
 	var samplers [core.LocationBucket]siteSampler
 	var samples sync.WaitGroup
 	defer samples.Wait()
-	core.RunPeriodically(ctx, heartbeatInterval, func() {
-		for location := range n.getRemoteLocations().With(n.node.Site.Location()).All() {
+	core.RunPeriodically(ctx, HeartbeatInterval, func() {
+		for location := range n.GetRemoteLocations().With(n.node.Site.Location()).All() {
 			isSampled := location.IsSite() && location != n.node.Site.Location()
-			for _, monitor := range n.listMonitors(location) {
+			for _, monitor := range n.ListMonitors(location) {
 				if !isSampled || monitor.IsSuspected() || !monitor.HasRoundTripSamples() {
 					monitor.StartProbe()
 				}
@@ -56,7 +60,7 @@ func (s *siteSampler) probeSample(ctx context.Context, volumes []*peers.Peer) {
 	defer s.mutex.Unlock()
 	sample := volumes[rand.N(len(volumes))]
 	sample.StartProbe()
-	if core.Sleep(ctx, min(sample.GetRoundTrip(), heartbeatInterval/2)+sampleMargin) != nil {
+	if core.Sleep(ctx, min(sample.GetRoundTrip(), HeartbeatInterval/2)+sampleMargin) != nil {
 		return
 	}
 	previousDigest := s.digest
@@ -68,9 +72,9 @@ func (s *siteSampler) probeSample(ctx context.Context, volumes []*peers.Peer) {
 	}
 }
 
-// getSiteHealthDigest returns a value other than zero that is equal on volumes with the same view of their site.
-// ownReachable is this volume's result of getReachableLocations.
-func (n *network) getSiteHealthDigest(ownReachable core.LocationSet) uint64 {
+// GetSiteHealthDigest returns a value other than zero that is equal on volumes with the same view of their site.
+// ownReachable is this volume's result of GetReachableLocations.
+func (n *Network) GetSiteHealthDigest(ownReachable core.LocationSet) uint64 {
 	encoded := binary.AppendUvarint(nil, uint64(ownReachable))
 	for _, peer := range n.List(n.node.Site) {
 		encoded = append(encoded, byte(n.GetState(peer)))

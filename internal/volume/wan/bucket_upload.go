@@ -1,4 +1,4 @@
-package volume
+package wan
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
+	"github.com/tallowmere/shotfs/internal/volume/store"
 )
 
 // readCheckInterval separates the saves whose objects are read back in the background.
@@ -24,19 +25,19 @@ type readCheck struct {
 
 // uploadToBucket succeeds only for a copy that can be read. A further round trip in each save would
 // delay every close, so a save waits for the check only until one has passed, and after one has failed.
-func (n *network) uploadToBucket(ctx context.Context, content chunkCopy, upload s3.Upload) error {
+func (n *Network) uploadToBucket(ctx context.Context, content store.Copy, upload s3.Upload) error {
 	if err := n.admitBucket(ctx); err != nil {
 		return err
 	}
 	chunk := content.DescribeChunk()
 	chunk.BucketGeneration = content.Stamp.Generation
 	info := s3.ObjectInfo{Table: content.Table, Lease: content.Stamp.Lease, Site: n.node.Site}
-	if err := n.bucket.PutChunk(ctx, s3.GetObjectKey(chunk), info, upload); err != nil {
+	if err := n.Bucket.PutChunk(ctx, s3.GetObjectKey(chunk), info, upload); err != nil {
 		return err
 	}
 	check := &n.bucketReadCheck
 	readBack := func(ctx context.Context) error {
-		err := n.bucket.CheckChunk(ctx, chunk)
+		err := n.Bucket.CheckChunk(ctx, chunk)
 		if kind := core.GetKind(err); err == nil || kind == core.KindCorrupt || kind == core.KindUnreachable {
 			check.hasPassed.Store(err == nil)
 		}

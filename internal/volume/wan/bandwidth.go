@@ -1,4 +1,4 @@
-package volume
+package wan
 
 import (
 	"context"
@@ -24,9 +24,14 @@ const (
 	minQueueDelay = 100 * time.Millisecond
 )
 
-// acquireBandwidth waits until the link's coordinator admits byteCount bytes of a chunk.
+const (
+	classDemand = pb.TrafficClass_TRAFFIC_CLASS_DEMAND
+	classRepair = pb.TrafficClass_TRAFFIC_CLASS_REPAIR
+)
+
+// AcquireBandwidth waits until the link's coordinator admits byteCount bytes of a chunk.
 // While volumes disagree on the coordinator the link is briefly oversubscribed, which is harmless.
-func (n *network) acquireBandwidth(ctx context.Context, location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int) error {
+func (n *Network) AcquireBandwidth(ctx context.Context, location core.Location, d Direction, class pb.TrafficClass, id core.ChunkID, byteCount int) error {
 	if location == n.node.Site.Location() {
 		return nil
 	}
@@ -34,33 +39,33 @@ func (n *network) acquireBandwidth(ctx context.Context, location core.Location, 
 	if !n.takeCredit(location, d, class, id, int64(byteCount)) {
 		err = n.requestGrant(ctx, location, d, class, id, byteCount)
 	}
-	if err == nil && d == outbound {
-		n.countBytes(location, d, class, byteCount)
+	if err == nil && d == Outbound {
+		n.CountBytes(location, d, class, byteCount)
 	}
 	return err
 }
 
-// acquirePieces is acquireBandwidth for an outbound message of any size.
-func (n *network) acquirePieces(ctx context.Context, location core.Location, class pb.TrafficClass, id core.ChunkID, byteCount int) (err error) {
+// AcquirePieces is AcquireBandwidth for an outbound message of any size.
+func (n *Network) AcquirePieces(ctx context.Context, location core.Location, class pb.TrafficClass, id core.ChunkID, byteCount int) (err error) {
 	for ; byteCount > 0 && err == nil; byteCount -= volumeclient.PieceSize {
-		err = n.acquireBandwidth(ctx, location, outbound, class, id, min(byteCount, volumeclient.PieceSize))
+		err = n.AcquireBandwidth(ctx, location, Outbound, class, id, min(byteCount, volumeclient.PieceSize))
 	}
 	return err
 }
 
-// acquireForRead is acquireBandwidth for a piece that reader requested. Saves avoid the link meanwhile.
-func (n *network) acquireForRead(ctx context.Context, reader core.Location, piece chunkRange) error {
-	if queued := &n.links[reader][outbound].queuedReadBytes; piece.class == classDemand {
-		queued.Add(int64(piece.length))
-		defer queued.Add(-int64(piece.length))
+// AcquireForRead is AcquireBandwidth for a piece that reader requested. Saves avoid the link meanwhile.
+func (n *Network) AcquireForRead(ctx context.Context, reader core.Location, piece Range) error {
+	if queued := &n.links[reader][Outbound].queuedReadBytes; piece.Class == classDemand {
+		queued.Add(int64(piece.Length))
+		defer queued.Add(-int64(piece.Length))
 	}
-	return n.acquireBandwidth(ctx, reader, outbound, piece.class, piece.getID(), piece.length)
+	return n.AcquireBandwidth(ctx, reader, Outbound, piece.Class, piece.getID(), piece.Length)
 }
 
 // takeCredit reports whether a transfer may start at once. Once half the credit is used, it requests one grant for
 // the ungranted bytes in the background. On a full link that grant is late, so the credit runs out and transfers queue for their own.
-func (n *network) takeCredit(location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int64) bool {
-	share := n.getBandwidth(location) * creditDuration.Seconds() / float64(n.countVolumes(n.node.Site))
+func (n *Network) takeCredit(location core.Location, d Direction, class pb.TrafficClass, id core.ChunkID, byteCount int64) bool {
+	share := n.GetBandwidth(location) * creditDuration.Seconds() / float64(n.CountVolumes(n.node.Site))
 	credit := min(max(int64(share), minCredit), volumeclient.PieceSize)
 	if byteCount == 0 || byteCount > credit/2 || class != classDemand && byteCount >= minGrantSize {
 		return false
@@ -83,19 +88,19 @@ func (n *network) takeCredit(location core.Location, d direction, class pb.Traff
 	return true
 }
 
-func (n *network) requestGrant(ctx context.Context, location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int) error {
-	request := &pb.AcquireBandwidthRequest{Location: uint32(location), Inbound: d == inbound, ByteCount: uint32(byteCount), TrafficClass: class, ChunkId: id[:]}
+func (n *Network) requestGrant(ctx context.Context, location core.Location, d Direction, class pb.TrafficClass, id core.ChunkID, byteCount int) error {
+	request := &pb.AcquireBandwidthRequest{Location: uint32(location), Inbound: d == Inbound, ByteCount: uint32(byteCount), TrafficClass: class, ChunkId: id[:]}
 	start := time.Now()
 	err := n.callCoordinator(ctx, request)
-	if err == nil && (class == classDemand || class == classBulkSave) && time.Since(start) > minQueueDelay {
-		n.links[location][d].demandProgress.Record()
+	if err == nil && (class == classDemand || class == pb.TrafficClass_TRAFFIC_CLASS_BULK_SAVE) && time.Since(start) > minQueueDelay {
+		n.links[location][d].DemandProgress.Record()
 	}
 	linkWaitSeconds.WithLabelValues(classLabels[class]).Observe(time.Since(start).Seconds())
 	return err
 }
 
-// reportLosses tells the coordinator of each link what TCP has had to send again on it.
-func (n *network) reportLosses(ctx context.Context) {
+// ReportLosses tells the coordinator of each link what TCP has had to send again on it.
+func (n *Network) ReportLosses(ctx context.Context) {
 	core.RunPeriodically(ctx, lossReportInterval, func() {
 		for site, byteCount := range n.endpoint.TakeRetransmittedBytes() {
 			// If the report fails and the losses go on, the next one has the same effect.
@@ -104,25 +109,25 @@ func (n *network) reportLosses(ctx context.Context) {
 	})
 }
 
-func getDirection(request *pb.AcquireBandwidthRequest) direction {
+func getDirection(request *pb.AcquireBandwidthRequest) Direction {
 	if request.GetInbound() {
-		return inbound
+		return Inbound
 	}
-	return outbound
+	return Outbound
 }
 
-func (n *network) callCoordinator(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
+func (n *Network) callCoordinator(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
 	coordinators := n.Rank(n.node.Site, []byte{byte(request.GetLocation()), byte(getDirection(request))})
 	if len(coordinators) > 0 && coordinators[0].AnswersProbesLate() && n.GetLayout().IsCoded() {
 		peers.MoveToEnd(coordinators, (*peers.Peer).AnswersProbesLate)
 	}
 	response, err := peers.Hedge(ctx, peers.NewAttempts(coordinators, func(ctx context.Context, peer *peers.Peer) (*pb.AcquireBandwidthResponse, error) {
-		if n.isSelf(peer) {
-			return n.callPacer(ctx, request)
+		if n.IsSelf(peer) {
+			return n.CallPacer(ctx, request)
 		}
 		return peer.Control.AcquireBandwidth(ctx, request)
 	}))
-	if congestionTime := &n.links[request.GetLocation()][getDirection(request)].congestionTime; response.GetIsCongested() {
+	if congestionTime := &n.links[request.GetLocation()][getDirection(request)].CongestionTime; response.GetIsCongested() {
 		congestionTime.Store(new(time.Now()))
 	} else if request.GetByteCount() > 0 {
 		congestionTime.Store(nil)
@@ -130,24 +135,20 @@ func (n *network) callCoordinator(ctx context.Context, request *pb.AcquireBandwi
 	return err
 }
 
-func (n *network) callPacer(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
+// CallPacer serves a request to this volume as the coordinator of a link.
+func (n *Network) CallPacer(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
 	if int(request.GetLocation()) >= len(n.links) || request.GetByteCount() > maxGrantSize {
 		return nil, core.Errorf(core.KindInvalid, "invalid location %d or byte_count %d", request.GetLocation(), request.GetByteCount())
 	}
-	pacer := n.links[request.GetLocation()][getDirection(request)].pacer
+	linkPacer := n.links[request.GetLocation()][getDirection(request)].pacer
 	if request.GetRetransmittedBytes() > 0 {
-		pacer.RecordLoss(request.GetRetransmittedBytes())
+		linkPacer.RecordLoss(request.GetRetransmittedBytes())
 		return &pb.AcquireBandwidthResponse{}, nil
 	}
 	id, err := core.ParseChunkID(request.GetChunkId())
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.AcquireBandwidthResponse{IsCongested: pacer.IsCongested()}
-	return response, pacer.Acquire(ctx, request.GetTrafficClass(), id, int(request.GetByteCount()))
-}
-
-// AcquireBandwidth implements pb.VolumeServer.
-func (s *server) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.AcquireBandwidthResponse, error) {
-	return s.network.callPacer(ctx, request)
+	response := &pb.AcquireBandwidthResponse{IsCongested: linkPacer.IsCongested()}
+	return response, linkPacer.Acquire(ctx, request.GetTrafficClass(), id, int(request.GetByteCount()))
 }

@@ -1,4 +1,4 @@
-package volume
+package wan
 
 import (
 	"context"
@@ -21,21 +21,21 @@ const (
 )
 
 // listAssemblers returns the volumes of site to which this site's volumes forward fragments. Those agree on them as far as they agree on their conditions.
-func (n *network) listAssemblers(site core.SiteID) []*peers.Peer {
+func (n *Network) listAssemblers(site core.SiteID) []*peers.Peer {
 	volumes := slices.DeleteFunc(n.Rank(site, []byte{byte(n.node.Site)}), func(peer *peers.Peer) bool { return n.IsInactive(peer) || peer.IsSuspected() })
 	if punctual := slices.DeleteFunc(slices.Clone(volumes), (*peers.Peer).IsLagging); 2*len(punctual) >= len(volumes) {
 		volumes = punctual
 	}
-	return volumes[:min(n.countAssemblers(site), len(volumes))]
+	return volumes[:min(n.CountAssemblers(site), len(volumes))]
 }
 
-// countAssemblers returns how many volumes it takes to fill the link to site.
-func (n *network) countAssemblers(site core.SiteID) int {
-	return max(int(math.Ceil(n.getBandwidth(site.Location())/assemblerRate)), minAssemblerCount)
+// CountAssemblers returns how many volumes it takes to fill the link to site.
+func (n *Network) CountAssemblers(site core.SiteID) int {
+	return max(int(math.Ceil(n.GetBandwidth(site.Location())/assemblerRate)), minAssemblerCount)
 }
 
-// selectAssembler returns the least loaded of listAssemblers, or nil. It prefers one that keeps a fragment of chunk, and so sends one less.
-func (n *network) selectAssembler(site core.SiteID, chunk *pb.Chunk) *peers.Peer {
+// SelectAssembler returns the least loaded of listAssemblers, or nil. It prefers one that keeps a fragment of chunk, and so sends one less.
+func (n *Network) SelectAssembler(site core.SiteID, chunk *pb.Chunk) *peers.Peer {
 	assemblers := n.listAssemblers(site)
 	if len(assemblers) == 0 {
 		return nil
@@ -52,7 +52,7 @@ func (n *network) selectAssembler(site core.SiteID, chunk *pb.Chunk) *peers.Peer
 }
 
 // connectAssemblers spares the first fragments for site a handshake and, by sending padding, TCP's slow start.
-func (n *network) connectAssemblers(ctx context.Context, site core.SiteID) {
+func (n *Network) connectAssemblers(ctx context.Context, site core.SiteID) {
 	if n.siteState.Load().GetClusterVersion() < core.ClusterVersion5 || !n.GetLayout().IsCoded() {
 		return
 	}
@@ -61,7 +61,7 @@ func (n *network) connectAssemblers(ctx context.Context, site core.SiteID) {
 			continue
 		}
 		go func() {
-			if n.acquirePieces(ctx, site.Location(), classRepair, core.ChunkID{}, volumeclient.PieceSize) == nil {
+			if n.AcquirePieces(ctx, site.Location(), classRepair, core.ChunkID{}, volumeclient.PieceSize) == nil {
 				// Without the padding, the first fragment is only slower.
 				peer.Fragments.Send(ctx, &pb.FragmentHeader{}, core.Blocks{Data: padding[:volumeclient.PieceSize]}, func(fragmentstream.Step, error) {})
 			}

@@ -1,4 +1,4 @@
-package volume
+package wan
 
 import (
 	"context"
@@ -22,14 +22,14 @@ var padding [peers.ConnectionWindow]byte
 
 // primePool sends about byteCount bytes each way over one new connection to peer. A first transfer would
 // otherwise spend up to eight round trips in slow start.
-func (n *network) primePool(ctx context.Context, peer *peers.Peer, byteCount int) {
+func (n *Network) primePool(ctx context.Context, peer *peers.Peer, byteCount int) {
 	location := peer.Node.Site.Location()
 	if !n.needsPriming(peer) {
 		return
 	}
 	request := &pb.Padding{Data: padding[:min(max(byteCount, minPrimingSize), len(padding))]}
 	peer.Bulk.StartPriming(func(client pb.VolumeClient) error {
-		if err := n.acquirePieces(ctx, location, classRepair, core.ChunkID{}, len(request.GetData())); err != nil {
+		if err := n.AcquirePieces(ctx, location, classRepair, core.ChunkID{}, len(request.GetData())); err != nil {
 			return err
 		}
 		_, err := client.PrimeConnection(ctx, request)
@@ -38,12 +38,12 @@ func (n *network) primePool(ctx context.Context, peer *peers.Peer, byteCount int
 }
 
 // needsPriming is false through a proxy, which has its own TCP connections.
-func (n *network) needsPriming(peer *peers.Peer) bool {
+func (n *Network) needsPriming(peer *peers.Peer) bool {
 	return n.endpoint.Config().Proxy == nil && n.getWANRoundTrip(peer.Node.Site) >= minPrimingRoundTrip && peer.HasRoundTripSamples()
 }
 
-// PrimeConnection implements pb.VolumeServer.
-func (s *server) PrimeConnection(ctx context.Context, request *pb.Padding) (*pb.Padding, error) {
+// AnswerPriming returns as much padding as request has, once the link to the caller admits it.
+func (n *Network) AnswerPriming(ctx context.Context, request *pb.Padding) (*pb.Padding, error) {
 	request.Data = padding[:min(len(request.GetData()), len(padding))] // A queued call holds no memory.
-	return request, s.network.acquirePieces(ctx, transport.GetPeerIdentity(ctx).Site.Location(), classRepair, core.ChunkID{}, len(request.GetData()))
+	return request, n.AcquirePieces(ctx, transport.GetPeerIdentity(ctx).Site.Location(), classRepair, core.ChunkID{}, len(request.GetData()))
 }

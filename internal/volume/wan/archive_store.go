@@ -1,4 +1,4 @@
-package volume
+package wan
 
 import (
 	"context"
@@ -15,8 +15,11 @@ import (
 // because only volumes have the bucket's keys and pace its link.
 type archiveStore struct {
 	pb.UnimplementedArchiveStoreServer
-	network *network
+	network *Network
 }
+
+// NewArchiveStore returns the service that reaches the bucket through n.
+func NewArchiveStore(n *Network) pb.ArchiveStoreServer { return archiveStore{network: n} }
 
 // selectPrefix returns the prefix of site, whose tail and fences any other site may need, and otherwise that of the own archive.
 func (a archiveStore) selectPrefix(site uint32, key string) string {
@@ -27,10 +30,10 @@ func (a archiveStore) selectPrefix(site uint32, key string) string {
 }
 
 func (a archiveStore) callBucket(ctx context.Context, call func(context.Context) error) error {
-	if a.network.bucket == nil {
+	if a.network.Bucket == nil {
 		return core.Errorf(core.KindUnavailable, "volume %s was started before the bucket was configured: restart it", a.network.node.Name)
 	}
-	return a.network.callUnlessDown(ctx, route{location: core.LocationBucket}, call)
+	return a.network.CallUnlessDown(ctx, Route{Location: core.LocationBucket}, call)
 }
 
 func (a archiveStore) PutArchiveObject(ctx context.Context, object *pb.ArchiveObject) (*pb.VolumeAcknowledgement, error) {
@@ -42,8 +45,8 @@ func (a archiveStore) PutArchiveObject(ctx context.Context, object *pb.ArchiveOb
 		}
 		bucket, upload := a.network.urgentBucket, s3.Upload{Data: object.GetData()}
 		if object.GetPaced() {
-			bucket, upload = a.network.bucket, newPacedUpload(object.GetData(), 0, func(byteCount int) error {
-				return a.network.acquireBandwidth(ctx, core.LocationBucket, outbound, pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_HIGH, core.ChunkID{}, byteCount)
+			bucket, upload = a.network.Bucket, newPacedUpload(object.GetData(), 0, func(byteCount int) error {
+				return a.network.AcquireBandwidth(ctx, core.LocationBucket, Outbound, pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_HIGH, core.ChunkID{}, byteCount)
 			})
 		}
 		_, err := bucket.UploadObject(ctx, a.selectPrefix(object.GetSite(), object.GetKey())+object.GetKey(), upload, s3.IfAbsent)
@@ -80,5 +83,5 @@ func (a archiveStore) DeleteArchiveObjects(ctx context.Context, list *pb.Archive
 	for _, object := range list.GetObjects() {
 		keys = append(keys, a.selectPrefix(object.GetSite(), object.GetKey())+object.GetKey())
 	}
-	return &pb.VolumeAcknowledgement{}, a.callBucket(ctx, func(ctx context.Context) error { return a.network.bucket.DeleteObjects(ctx, keys) })
+	return &pb.VolumeAcknowledgement{}, a.callBucket(ctx, func(ctx context.Context) error { return a.network.Bucket.DeleteObjects(ctx, keys) })
 }

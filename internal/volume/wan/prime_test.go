@@ -1,4 +1,4 @@
-package volume
+package wan
 
 import (
 	"context"
@@ -49,17 +49,17 @@ func TestSlowProbesDoNotPrimeAShortLink(t *testing.T) {
 				edited.Links = []config.Link{{Between: siteNames[:2], RoundTrip: config.Duration(test.roundTrip)}}
 			})
 			endpoint, site, remote := cluster.NewEndpoint(test.volume), cluster.GetNode(test.volume).Site, &slowVolume{}
-			server := endpoint.NewServer(newAccessRules())
+			server := endpoint.NewServer(newTestRules())
 			pb.RegisterVolumeServer(server, remote)
 			cluster.Serve(endpoint, server)
-			n, err := newNetwork(cluster.NewEndpoint("lon-volume-1"), cluster.GetNode("lon-volume-1"))
+			n, err := NewNetwork(cluster.NewEndpoint("lon-volume-1"), cluster.GetNode("lon-volume-1"), nil)
 			require.NoError(t, err)
-			defer n.closeConnections()
+			defer n.CloseConnections()
 
 			// Each probe raises the estimate by a sixteenth, so five take the short link beyond minPrimingRoundTrip.
 			const probeCount = 15
 			require.Eventually(t, func() bool {
-				for _, monitor := range n.listMonitors(site.Location()) {
+				for _, monitor := range n.ListMonitors(site.Location()) {
 					monitor.StartProbe()
 				}
 				n.warmPools(t.Context(), site)
