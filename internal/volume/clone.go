@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
@@ -166,7 +167,7 @@ func (s *server) cloneInSite(ctx context.Context, request *pb.CloneChunkRequest)
 func (s *server) linkInSite(ctx context.Context, request *pb.CloneChunkRequest) bool {
 	volumes := s.rankForStoring(core.ChunkID(request.GetClone().GetChunk().GetId()))
 	var links errgroup.Group
-	for _, peer := range volumes[:getCopyCount(volumes)] {
+	for _, peer := range volumes[:holding.GetCopyCount(volumes)] {
 		links.Go(func() error {
 			if s.network.IsSelf(peer) {
 				return s.linkOnDisk(ctx, request)

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
@@ -79,7 +80,7 @@ func (c *confirmation) addResponse(indexes []int, location core.Location, respon
 			c.damagedLocations[indexes[position]] |= locations
 		}
 	}
-	for encoded, fragment := range decodeFragments(response) {
+	for encoded, fragment := range holding.DecodeFragments(response) {
 		index := indexes[encoded.GetChunkIndex()]
 		c.fragments[index] = append(c.fragments[index], fragment)
 		if stripe.CanRestore(c.fragments[index]) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -112,11 +113,6 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 	return stream.SendAndClose(&pb.VolumeAcknowledgement{})
 }
 
-// getCopyCount returns core.SiteCopyCount, or fewer if volumes span fewer machines.
-func getCopyCount(volumes []*peers.Peer) int {
-	return min(len(peers.SelectMachines(volumes)), core.SiteCopyCount)
-}
-
 // rankForStoring returns one active volume per machine, in the order in which they are offered a copy of id.
 func (s *server) rankForStoring(id core.ChunkID) []*peers.Peer {
 	volumes := peers.AvoidLagging(slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), s.network.IsInactive))
@@ -147,7 +143,7 @@ func (s *server) storeEncoded(ctx context.Context, content chunkCopy, fragments 
 	if len(volumes) == 0 {
 		return core.Errorf(core.KindNoSpace, "every volume of site %s is draining or removed", s.getLocationName(s.location))
 	}
-	_, err := peers.HedgeQuorum(ctx, getCopyCount(volumes), peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (struct{}, error) {
+	_, err := peers.HedgeQuorum(ctx, holding.GetCopyCount(volumes), peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (struct{}, error) {
 		return struct{}{}, s.storeOnVolume(ctx, peer, content, classDemand)
 	}))
 	return err

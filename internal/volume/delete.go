@@ -90,11 +90,6 @@ func (s *server) deleteFromStore(deletions []*pb.ChunkDeletion) error {
 	return s.disk.store.Delete(conditional)
 }
 
-// newExactDeletion deletes a copy only if it still has the stamp for which the deletion was decided.
-func newExactDeletion(id core.ChunkID, expected store.Stamp) store.Deletion {
-	return store.Deletion{ID: id, Condition: func(stamp store.Stamp) bool { return stamp == expected }}
-}
-
 // DiscardChunks implements pb.VolumeServer. The volume that a client calls drops
 // the chunks that the namespace knows. A client can learn the ID of another
 // client's chunk only from that namespace, so it can discard only its own.
@@ -107,7 +102,7 @@ func (s *server) DiscardChunks(ctx context.Context, request *pb.DiscardChunksReq
 		s.pushes.inbox.DiscardChunks(lease, chunks)
 		var deletions []store.Deletion
 		for _, chunk := range chunks {
-			deletions = append(deletions, newExactDeletion(core.ChunkID(chunk.GetId()), store.Stamp{Lease: lease}))
+			deletions = append(deletions, store.NewExactDeletion(core.ChunkID(chunk.GetId()), store.Stamp{Lease: lease}))
 		}
 		err = s.disk.store.Delete(deletions)
 	case request.GetScope() == scopeSite:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -37,7 +38,7 @@ func (s *stripeSave) planDirectRoute() *pb.DirectRoute {
 	return &pb.DirectRoute{
 		Site:            uint32(site),
 		LaggingVolumes:  s.network.ListSiteNames(site, func(peer *peers.Peer) bool { return peer.GetCondition() != peers.ConditionGood }),
-		ExcludedVolumes: s.network.ListSiteNames(site, func(peer *peers.Peer) bool { return s.network.IsUnavailable(peer) || isFull(peer) }),
+		ExcludedVolumes: s.network.ListSiteNames(site, func(peer *peers.Peer) bool { return s.network.IsUnavailable(peer) || holding.IsFull(peer) }),
 	}
 }
 

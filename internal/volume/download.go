@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -107,7 +108,9 @@ func (s *server) readUnlistedCopy(ctx context.Context, piece chunkRange) (core.B
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hasCopies := make(chan bool, 1)
-	go func() { hasCopies <- s.mayBeCoded(piece.chunk) && len(s.searchSite(ctx, false, piece.chunk)) > 0 }()
+	go func() {
+		hasCopies <- s.mayBeCoded(piece.chunk) && len(holding.SearchVolumes(ctx, s.network.List(s.node.Site), false, piece.chunk)) > 0
+	}()
 	blocks, err := s.readFromSiblings(ctx, piece, nil)
 	if err != nil && <-hasCopies {
 		return s.readFromSite(ctx, piece, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -23,8 +24,8 @@ func (s *server) planMigrations(placer peers.Placer, infos []store.Info, convers
 	if !s.network.MayHaveUngroupedChunks() {
 		return nil
 	}
-	isUnready := func(target holding) bool {
-		return target.peer.IsDown() || isFull(target.peer) || !target.peer.GetStatus().GetUsesPlacementGroups()
+	isUnready := func(target holding.Copy) bool {
+		return target.Peer.IsDown() || holding.IsFull(target.Peer) || !target.Peer.GetStatus().GetUsesPlacementGroups()
 	}
 	for _, info := range infos {
 		p := newPlan(placer, info, info.Fragment.Layout)
@@ -40,7 +41,7 @@ func (s *server) planMigrations(placer peers.Placer, infos []store.Info, convers
 
 // keepFormerHolders replaces the plans of unmigrated chunks with those of their former holders, and adds the copies of these to held.
 // A repair or a drain then moves no more than before the migration, and does not wait for it.
-func (s *server) keepFormerHolders(ctx context.Context, plans []plan, held holdings) {
+func (s *server) keepFormerHolders(ctx context.Context, plans []plan, held holding.Set) {
 	if !s.network.MayHaveUngroupedChunks() {
 		return
 	}
@@ -71,7 +72,7 @@ func (s *server) migrateCloneSource(ctx context.Context, source *pb.Chunk, block
 			chunksByPeer[peer] = []*pb.Chunk{source}
 		}
 	}
-	for held, stamp := range queryAllHoldings(ctx, chunksByPeer, true) {
+	for held, stamp := range holding.QueryAll(ctx, chunksByPeer, true) {
 		if !held.Fragment.IsCoded() {
 			return s.storeInSite(ctx, chunkCopy{Info: newInfo(source, stamp, stripe.Fragment{}), Blocks: blocks}) == nil
 		}

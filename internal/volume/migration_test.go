@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -102,7 +103,7 @@ func (c *testCluster) waitForGroupsAndFullVolumes(fullCount int) {
 	c.waitUntil("the heartbeats are current", func() bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Values(c.servers)), func(s *server) bool {
 			lacksGroups := func(peer *peers.Peer) bool { return !peer.GetStatus().GetUsesPlacementGroups() }
-			return len(s.network.ListNames(lacksGroups)) > 0 || len(s.network.ListNames(isFull)) != fullCount
+			return len(s.network.ListNames(lacksGroups)) > 0 || len(s.network.ListNames(holding.IsFull)) != fullCount
 		})
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -28,7 +29,7 @@ type missedFragment struct {
 }
 
 // addFragment leaves a fragment beyond maxRepairCount to the periodic rebalancing.
-func (m *missedFragmentSet) addFragment(target holding, info store.Info) {
+func (m *missedFragmentSet) addFragment(target holding.Copy, info store.Info) {
 	if m.count.Load() >= maxRepairCount {
 		return
 	}
@@ -43,7 +44,7 @@ func (s *server) runMissedFragmentRebuilds(ctx context.Context) {
 		rebuilds.SetLimit(maxConcurrentMoves)
 		for target, missed := range maps.Collect(s.repairs.missedFragments.byTarget.Range) {
 			rebuilds.Go(func() error {
-				err := s.rebuildMissedFragment(ctx, target.(holding), missed.(missedFragment))
+				err := s.rebuildMissedFragment(ctx, target.(holding.Copy), missed.(missedFragment))
 				if err == nil {
 					s.repairs.missedFragments.byTarget.Delete(target)
 					s.repairs.missedFragments.count.Add(-1)
@@ -57,22 +58,22 @@ func (s *server) runMissedFragmentRebuilds(ctx context.Context) {
 
 // rebuildMissedFragment keeps the writer's stamp, which protects a chunk that is not committed yet. It returns
 // nil also if the chunk is gone, or is left to rebalancing, which alone can choose another holder.
-func (s *server) rebuildMissedFragment(ctx context.Context, target holding, missed missedFragment) error {
-	if target.peer.IsDown() || time.Since(missed.saveTime) > maxSweepPause {
+func (s *server) rebuildMissedFragment(ctx context.Context, target holding.Copy, missed missedFragment) error {
+	if target.Peer.IsDown() || time.Since(missed.saveTime) > maxSweepPause {
 		return nil
 	}
 	isMissing, err := checkTarget(ctx, target, missed.Info, true)
 	switch {
 	case !isMissing || err != nil:
-	case target.peer.Node.Site != s.node.Site:
-		err = s.network.CallUnlessDown(ctx, wan.Route{Location: target.peer.Node.Site.Location(), Peer: target.peer, Scope: scopeNode}, func(ctx context.Context) error {
-			_, err := target.peer.Control.RebuildFragments(ctx, &pb.RebuildFragmentsRequest{
-				Chunk: missed.DescribeChunk(), Lease: uint64(missed.Stamp.Lease), FragmentByNode: map[string]uint32{target.peer.Node.Name: target.Fragment.Pack()},
+	case target.Peer.Node.Site != s.node.Site:
+		err = s.network.CallUnlessDown(ctx, wan.Route{Location: target.Peer.Node.Site.Location(), Peer: target.Peer, Scope: scopeNode}, func(ctx context.Context) error {
+			_, err := target.Peer.Control.RebuildFragments(ctx, &pb.RebuildFragmentsRequest{
+				Chunk: missed.DescribeChunk(), Lease: uint64(missed.Stamp.Lease), FragmentByNode: map[string]uint32{target.Peer.Node.Name: target.Fragment.Pack()},
 			})
 			return err
 		})
 	default:
-		err = s.rebuildFragments(ctx, missed.DescribeChunk(), missed.Stamp, []holding{target})
+		err = s.rebuildFragments(ctx, missed.DescribeChunk(), missed.Stamp, []holding.Copy{target})
 	}
 	if core.GetKind(err) == core.KindChunkMissing {
 		return nil

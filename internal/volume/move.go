@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -35,7 +36,7 @@ var errOtherMovePending = errors.New("a surplus fragment is kept until another v
 
 // moveBatch is what the moves of one batch of copies share.
 type moveBatch struct {
-	held          holdings
+	held          holding.Set
 	limiter       *rate.Limiter
 	repairLimiter *rate.Limiter // See acquireRepairTurn, also for the next.
 	repairBytes   *semaphore.Weighted
@@ -48,7 +49,7 @@ type moveBatch struct {
 	awaitsOtherMove atomic.Bool
 }
 
-func (s *server) newMoveBatch(held holdings) *moveBatch {
+func (s *server) newMoveBatch(held holding.Set) *moveBatch {
 	return &moveBatch{
 		held: held, limiter: rate.NewLimiter(rate.Inf, 0), repairLimiter: rate.NewLimiter(minRepairRate, core.MaxChunkSize),
 		repairBytes: semaphore.NewWeighted(core.MaxChunkSize), slotCount: int64(max(maxMovesPerReceiver/s.network.CountVolumes(s.node.Site), 1)),
@@ -85,7 +86,7 @@ func (s *server) rebalanceCopy(ctx context.Context, initial plan, batch *moveBat
 			return err
 		case len(p.targets) < s.getKeptCount(p):
 			return spaceErr
-		case !s.isSurplus(p) || slices.ContainsFunc(p.targets, func(target holding) bool { return target.peer.IsDown() }):
+		case !s.isSurplus(p) || slices.ContainsFunc(p.targets, func(target holding.Copy) bool { return target.Peer.IsDown() }):
 			return nil // The return of a volume, or the end of repair_delay, starts another pass.
 		}
 		// After a refused deletion the check would be too late: the other move may have ended meanwhile.
@@ -98,13 +99,13 @@ func (s *server) rebalanceCopy(ctx context.Context, initial plan, batch *moveBat
 }
 
 // hasOtherPendingMove reports whether a target of p lacks another fragment than that of p, and all those that lack theirs have a sender in held.
-func (s *server) hasOtherPendingMove(ctx context.Context, p plan, held holdings) bool {
-	if p.isConversion() || !slices.ContainsFunc(p.listLacking(held), func(target holding) bool { return target.Fragment != p.Fragment }) {
+func (s *server) hasOtherPendingMove(ctx context.Context, p plan, held holding.Set) bool {
+	if p.isConversion() || !slices.ContainsFunc(p.listLacking(held), func(target holding.Copy) bool { return target.Fragment != p.Fragment }) {
 		return false
 	}
 	lacking, volumes := p.listLacking(s.queryTargets(ctx, []plan{p})), s.network.List(s.node.Site)
-	return len(lacking) > 0 && !slices.ContainsFunc(lacking, func(target holding) bool {
-		return target.Fragment == p.Fragment || held.hasCovering(target, p.Stamp) || !held.hasSender(volumes, target, p.Stamp)
+	return len(lacking) > 0 && !slices.ContainsFunc(lacking, func(target holding.Copy) bool {
+		return target.Fragment == p.Fragment || held.HasCovering(target, p.Stamp) || !held.HasSender(volumes, target, p.Stamp)
 	})
 }
 
@@ -119,62 +120,62 @@ func (s *server) getKeptCount(p plan) int {
 	if p.layout.IsCoded() || p.isConversion() {
 		return p.layout.GetWidth()
 	}
-	return max(getCopyCount(slices.DeleteFunc(s.network.List(s.node.Site), s.network.IsInactive)), 1)
+	return max(holding.GetCopyCount(slices.DeleteFunc(s.network.List(s.node.Site), s.network.IsInactive)), 1)
 }
 
 // fillTargets sends this volume's copy to the targets that need the same, and has the other fragments
 // rebuilt, except those that another volume has and will send. It skips the volumes that are down.
 func (s *server) fillTargets(ctx context.Context, p plan, batch *moveBatch) (fullPeer *peers.Peer, err error) {
 	request := &pb.RebuildFragmentsRequest{Chunk: p.DescribeChunk(), Lease: uint64(p.Stamp.Lease), FragmentByNode: map[string]uint32{}}
-	targets := slices.DeleteFunc(slices.Clone(p.targets), func(target holding) bool { return target.peer.IsDown() })
+	targets := slices.DeleteFunc(slices.Clone(p.targets), func(target holding.Copy) bool { return target.Peer.IsDown() })
 	for _, target := range targets {
 		isMissing := false
 		switch {
-		case batch.held.hasCovering(target, p.Stamp) || s.isOwnCopy(p, target):
+		case batch.held.HasCovering(target, p.Stamp) || s.isOwnCopy(p, target):
 		case target.Fragment == p.Fragment:
-			err = s.ensureCopy(ctx, target.peer, p, batch)
+			err = s.ensureCopy(ctx, target.Peer, p, batch)
 		default:
 			isMissing, err = checkTarget(ctx, target, p.Info, p.isUnprotected(batch.held))
 		}
 		if core.GetKind(err) == core.KindNoSpace {
-			return target.peer, err
+			return target.Peer, err
 		} else if err != nil {
 			return nil, err
 		}
-		if isMissing && (batch.writesWholeStripes || !batch.held.hasSender(s.network.List(s.node.Site), target, p.Stamp)) {
-			request.FragmentByNode[target.peer.Node.Name] = target.Fragment.Pack()
+		if isMissing && (batch.writesWholeStripes || !batch.held.HasSender(s.network.List(s.node.Site), target, p.Stamp)) {
+			request.FragmentByNode[target.Peer.Node.Name] = target.Fragment.Pack()
 		}
 	}
 	if len(request.FragmentByNode) == 0 {
 		return nil, nil
 	}
-	return nil, s.network.CallUnlessDown(ctx, wan.Route{Location: s.location, Peer: targets[0].peer, Scope: scopeNode}, func(ctx context.Context) error {
-		_, err := targets[0].peer.Control.RebuildFragments(ctx, request)
+	return nil, s.network.CallUnlessDown(ctx, wan.Route{Location: s.location, Peer: targets[0].Peer, Scope: scopeNode}, func(ctx context.Context) error {
+		_, err := targets[0].Peer.Control.RebuildFragments(ctx, request)
 		return err
 	})
 }
 
 // checkTarget queries target again, because another volume may have filled it since the batch
 // was built. It fails with KindNoSpace if the copy is missing and its volume is full. The reserve for saves counts as full unless mayUseReserve.
-func checkTarget(ctx context.Context, target holding, info store.Info, mayUseReserve bool) (isMissing bool, err error) {
-	if queryHoldings(ctx, target.peer, false, info.DescribeChunk()).hasCovering(target, info.Stamp) {
+func checkTarget(ctx context.Context, target holding.Copy, info store.Info, mayUseReserve bool) (isMissing bool, err error) {
+	if holding.Query(ctx, target.Peer, false, info.DescribeChunk()).HasCovering(target, info.Stamp) {
 		return false, nil
 	}
-	if target.peer.IsSilent() {
-		return false, core.Errorf(core.KindUnavailable, "volume %s does not answer", target.peer.Node.Name)
+	if target.Peer.IsSilent() {
+		return false, core.Errorf(core.KindUnavailable, "volume %s does not answer", target.Peer.Node.Name)
 	}
-	status, neededBytes := target.peer.GetStatus(), uint64(target.Fragment.GetFragmentLength(int(info.Length)))
+	status, neededBytes := target.Peer.GetStatus(), uint64(target.Fragment.GetFragmentLength(int(info.Length)))
 	if !mayUseReserve {
 		neededBytes += min(status.GetCapacityBytes()/saveReserveDivisor, maxSaveReserve)
 	}
 	if status != nil && status.GetAvailableBytes() < neededBytes {
-		return true, core.Errorf(core.KindNoSpace, "volume %s has no space for %v", target.peer.Node.Name, target.Key)
+		return true, core.Errorf(core.KindNoSpace, "volume %s has no space for %v", target.Peer.Node.Name, target.Key)
 	}
 	return true, nil
 }
 
 // isUnprotected reports whether held has no more copies of the chunk of p than are needed to read it.
-func (p plan) isUnprotected(held holdings) bool {
+func (p plan) isUnprotected(held holding.Set) bool {
 	return !p.isConversion() && len(p.listHeld(held)) <= p.layout.GetRequiredCount()
 }
 
@@ -185,7 +186,7 @@ func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, p plan, batch
 		return err
 	}
 	defer slots.Release(1)
-	if isMissing, err := checkTarget(ctx, holding{peer, info.GetKey()}, info, p.isUnprotected(batch.held)); !isMissing || err != nil {
+	if isMissing, err := checkTarget(ctx, holding.Copy{Peer: peer, Key: info.GetKey()}, info, p.isUnprotected(batch.held)); !isMissing || err != nil {
 		return err
 	}
 	blocks, err := s.readDurableCopy(newCopyRange(info.DescribeChunk(), info.Fragment))
@@ -204,8 +205,8 @@ func (s *server) handOverOrphan(ctx context.Context, p plan, batch *moveBatch) e
 	if len(p.targets) == 0 || !s.network.IsInactive(s.network.Self) {
 		return nil
 	}
-	p.layout, p.targets = p.Fragment.Layout, []holding{{p.targets[0].peer, p.GetKey()}}
-	if err := s.ensureCopy(ctx, p.targets[0].peer, p, batch); err != nil {
+	p.layout, p.targets = p.Fragment.Layout, []holding.Copy{{Peer: p.targets[0].Peer, Key: p.GetKey()}}
+	if err := s.ensureCopy(ctx, p.targets[0].Peer, p, batch); err != nil {
 		return err
 	}
 	return s.deleteIfSurplus(ctx, p)
@@ -232,8 +233,8 @@ func (s *server) deleteIfSurplus(ctx context.Context, p plan) error {
 	for _, target := range p.targets {
 		queries.Go(func() error {
 			isReplacement := p.isConversion() || target.Fragment == p.Fragment
-			if !queryHoldings(ctx, target.peer, isReplacement, p.DescribeChunk()).hasCovering(target, p.Stamp) {
-				return core.Errorf(core.KindUnavailable, "volume %s did not confirm its %v", target.peer.Node.Name, target.Key)
+			if !holding.Query(ctx, target.Peer, isReplacement, p.DescribeChunk()).HasCovering(target, p.Stamp) {
+				return core.Errorf(core.KindUnavailable, "volume %s did not confirm its %v", target.Peer.Node.Name, target.Key)
 			}
 			return nil
 		})
@@ -243,7 +244,7 @@ func (s *server) deleteIfSurplus(ctx context.Context, p plan) error {
 	}
 	maintainedChunks.WithLabelValues("moved").Inc()
 	s.moveCount.Add(1)
-	deletion := newExactDeletion(p.ID, p.Stamp)
+	deletion := store.NewExactDeletion(p.ID, p.Stamp)
 	deletion.Fragment = &p.Fragment
 	return s.disk.store.Delete([]store.Deletion{deletion})
 }

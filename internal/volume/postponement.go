@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 )
 
 const (
@@ -63,7 +64,7 @@ func (s *server) acquireRepairTurn(ctx context.Context, p plan, batch *moveBatch
 
 // omitPostponed removes from surplus the recent fragments of stripes that a lagging holder lacks, or all recent ones while this volume is busy. The first holder
 // of such a stripe rebuilds any fragment that is lost. While a volume is lost or draining nothing waits, because its replacement may share a spare's machine.
-func (s *server) omitPostponed(surplus []plan, held holdings) []plan {
+func (s *server) omitPostponed(surplus []plan, held holding.Set) []plan {
 	if slices.ContainsFunc(s.network.List(s.node.Site), s.network.IsUnavailable) {
 		return surplus
 	}
@@ -76,8 +77,8 @@ func (s *server) omitPostponed(surplus []plan, held holdings) []plan {
 			return false
 		}
 		// The deletion of this copy needs every target, so it also waits for the other fragments that are postponed.
-		return slices.ContainsFunc(p.targets, func(target holding) bool {
-			return !held.hasCovering(target, p.Stamp) && (isBusy || target.peer.IsLagging() && slices.Contains(reported, target.peer.Node.Name))
+		return slices.ContainsFunc(p.targets, func(target holding.Copy) bool {
+			return !held.HasCovering(target, p.Stamp) && (isBusy || target.Peer.IsLagging() && slices.Contains(reported, target.Peer.Node.Name))
 		})
 	})
 }

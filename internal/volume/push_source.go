@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/push"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -64,7 +65,7 @@ func (s *server) planPush(content chunkCopy, origin core.Location, targets core.
 	reachableBySource[s.location] = reachable
 	for source := range (targets.With(origin) & reachable).All() {
 		// A site is asked at its primary, so one that has a substitute is no relay.
-		if primary, receiver := s.findPushReceiver(source, content.ID[:]); primary != nil && !isFull(primary) && (receiver == primary || source == origin) {
+		if primary, receiver := s.findPushReceiver(source, content.ID[:]); primary != nil && !holding.IsFull(primary) && (receiver == primary || source == origin) {
 			reachableBySource[source] = core.LocationSet(primary.GetStatus().GetReachableLocations())
 		}
 	}

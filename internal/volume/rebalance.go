@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -37,7 +38,7 @@ const (
 type plan struct {
 	store.Info
 	layout  stripe.Layout
-	targets []holding // In the order of their indexes, without those for which no machine is left.
+	targets []holding.Copy // In the order of their indexes, without those for which no machine is left.
 	// usesFormerHolders means that targets are those of peers.Placer.WithoutGroups. See migration.go.
 	usesFormerHolders bool
 }
@@ -46,7 +47,7 @@ func newPlan(placer peers.Placer, info store.Info, layout stripe.Layout) plan {
 	p := plan{Info: info, layout: layout}
 	for index, peer := range placer.SelectHolders(info.ID[:], layout) {
 		if peer != nil {
-			p.targets = append(p.targets, holding{peer, store.Key{ID: info.ID, Fragment: layout.GetFragment(index)}})
+			p.targets = append(p.targets, holding.Copy{Peer: peer, Key: store.Key{ID: info.ID, Fragment: layout.GetFragment(index)}})
 		}
 	}
 	return p
@@ -56,28 +57,28 @@ func (p plan) isConversion() bool  { return p.layout != p.Fragment.Layout }
 func (p plan) hasAllTargets() bool { return len(p.targets) == p.layout.GetWidth() }
 
 // listHeld returns the targets that are among held.
-func (p plan) listHeld(held holdings) []holding {
-	return slices.DeleteFunc(slices.Clone(p.targets), func(target holding) bool { return !held.hasCovering(target, p.Stamp) })
+func (p plan) listHeld(held holding.Set) []holding.Copy {
+	return slices.DeleteFunc(slices.Clone(p.targets), func(target holding.Copy) bool { return !held.HasCovering(target, p.Stamp) })
 }
 
 // listLacking returns the targets that are neither among held nor down.
-func (p plan) listLacking(held holdings) []holding {
-	return slices.DeleteFunc(slices.Clone(p.targets), func(target holding) bool { return held.hasCovering(target, p.Stamp) || target.peer.IsDown() })
+func (p plan) listLacking(held holding.Set) []holding.Copy {
+	return slices.DeleteFunc(slices.Clone(p.targets), func(target holding.Copy) bool { return held.HasCovering(target, p.Stamp) || target.Peer.IsDown() })
 }
 
 // isOwnCopy reports whether target is the copy for which p was made.
-func (s *server) isOwnCopy(p plan, target holding) bool {
-	return s.network.IsSelf(target.peer) && target.Fragment == p.Fragment
+func (s *server) isOwnCopy(p plan, target holding.Copy) bool {
+	return s.network.IsSelf(target.Peer) && target.Fragment == p.Fragment
 }
 
 func (s *server) isSurplus(p plan) bool {
-	return !slices.ContainsFunc(p.targets, func(target holding) bool { return s.isOwnCopy(p, target) })
+	return !slices.ContainsFunc(p.targets, func(target holding.Copy) bool { return s.isOwnCopy(p, target) })
 }
 
 // isMachineTargetOfOtherFragment reports whether this machine would have two fragments of the stripe of p unless its copy moves.
 func (s *server) isMachineTargetOfOtherFragment(p plan) bool {
-	return slices.ContainsFunc(p.targets, func(target holding) bool {
-		return target.peer.Node.Machine == s.node.Machine && target.Fragment != p.Fragment
+	return slices.ContainsFunc(p.targets, func(target holding.Copy) bool {
+		return target.Peer.Node.Machine == s.node.Machine && target.Fragment != p.Fragment
 	})
 }
 
@@ -85,8 +86,8 @@ func (s *server) isMachineTargetOfOtherFragment(p plan) bool {
 // targets must have chosen the same layout: while their configurations differ, they would undo each other's work.
 func (s *server) planConversions(placer peers.Placer, infos []store.Info) (plans []plan) {
 	layout, cluster := s.getSiteLayout(), s.endpoint.Config()
-	isUnready := func(target holding) bool {
-		return target.peer.IsDown() || target.peer.GetStatus().GetStripeLayout() != layout.GetFragment(0).Pack()
+	isUnready := func(target holding.Copy) bool {
+		return target.Peer.IsDown() || target.Peer.GetStatus().GetStripeLayout() != layout.GetFragment(0).Pack()
 	}
 	for _, info := range infos {
 		if info.Fragment.Layout == layout.ForChunk(int(info.Length)) || !info.Fragment.IsCoded() && !cluster.UsesErasureCoding() {
@@ -164,7 +165,7 @@ func isLastingFailure(err error) bool {
 }
 
 // planRebalancing keeps each copy's layout, unless its conversion lacks only the deletion. Repairing it would undo that.
-func (s *server) planRebalancing(ctx context.Context, infos []store.Info) ([]plan, holdings) {
+func (s *server) planRebalancing(ctx context.Context, infos []store.Info) ([]plan, holding.Set) {
 	placer := s.network.NewPlacer(s.network.IsUnavailable)
 	plans, conversions := make([]plan, len(infos)), s.planConversions(placer, infos)
 	for index, info := range infos {
@@ -203,10 +204,10 @@ func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) (isBal
 			unsettledStripes = append(unsettledStripes, p.DescribeChunk())
 		}
 	}
-	maps.Copy(held, s.searchSite(ctx, false, unsettledStripes...))
+	maps.Copy(held, holding.SearchVolumes(ctx, s.network.List(s.node.Site), false, unsettledStripes...))
 	volumes := s.network.List(s.node.Site)
 	incomplete = slices.DeleteFunc(incomplete, func(p plan) bool {
-		return p.layout.IsCoded() && !slices.ContainsFunc(p.listLacking(held), func(target holding) bool { return !held.hasSender(volumes, target, p.Stamp) })
+		return p.layout.IsCoded() && !slices.ContainsFunc(p.listLacking(held), func(target holding.Copy) bool { return !held.HasSender(volumes, target, p.Stamp) })
 	})
 	batch := s.newMoveBatch(held)
 	// Both holders of a whole chunk see that an added volume lacks it. The displaced one
@@ -219,19 +220,19 @@ func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) (isBal
 }
 
 // queryTargets returns what the targets of plans have of their chunks. It includes each planned copy that is itself a target.
-func (s *server) queryTargets(ctx context.Context, plans []plan) holdings {
-	chunksByPeer, own := map[*peers.Peer][]*pb.Chunk{}, holdings{}
+func (s *server) queryTargets(ctx context.Context, plans []plan) holding.Set {
+	chunksByPeer, own := map[*peers.Peer][]*pb.Chunk{}, holding.Set{}
 	for _, p := range plans {
 		chunk := p.DescribeChunk()
 		for _, target := range p.targets {
 			if s.isOwnCopy(p, target) {
 				own[target] = p.Stamp
 			} else {
-				chunksByPeer[target.peer] = append(chunksByPeer[target.peer], chunk)
+				chunksByPeer[target.Peer] = append(chunksByPeer[target.Peer], chunk)
 			}
 		}
 	}
-	held := queryAllHoldings(ctx, chunksByPeer, false)
+	held := holding.QueryAll(ctx, chunksByPeer, false)
 	maps.Copy(held, own)
 	return held
 }

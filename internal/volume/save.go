@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -139,7 +140,7 @@ func (s *server) sortSaveLocations(candidates, preferred core.LocationSet) []cor
 	var unable core.LocationSet
 	for location := range candidates.Without(core.LocationBucket).All() {
 		volumes := slices.DeleteFunc(s.network.List(core.SiteID(location)), s.network.IsInactive)
-		if requiredCount := getCopyCount(volumes); getCopyCount(slices.DeleteFunc(volumes, isUnableToStore)) < requiredCount {
+		if requiredCount := holding.GetCopyCount(volumes); holding.GetCopyCount(slices.DeleteFunc(volumes, isUnableToStore)) < requiredCount {
 			unable = unable.With(location)
 		}
 	}
@@ -147,9 +148,4 @@ func (s *server) sortSaveLocations(candidates, preferred core.LocationSet) []cor
 	return slices.Concat(s.network.SortByDelay(candidates&^unable&^transit, preferred, wan.Outbound), slices.Collect(transit.All()), slices.Collect(unable.All()))
 }
 
-func isUnableToStore(peer *peers.Peer) bool { return peer.IsSuspected() || isFull(peer) }
-
-func isFull(peer *peers.Peer) bool {
-	status := peer.GetStatus()
-	return status != nil && status.GetAvailableBytes() < core.MaxChunkSize
-}
+func isUnableToStore(peer *peers.Peer) bool { return peer.IsSuspected() || holding.IsFull(peer) }

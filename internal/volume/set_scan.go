@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -108,7 +109,7 @@ func queryDigests(ctx context.Context, peer *peers.Peer, sets []store.CopySet, e
 		for _, set := range batch {
 			request.Groups, request.Fragments = append(request.Groups, uint32(binary.BigEndian.Uint16(set.Group[:]))), append(request.Fragments, set.Fragment.Pack())
 		}
-		response, err := callUntilDown(ctx, peer, func(ctx context.Context) (*pb.SetDigestsResponse, error) {
+		response, err := holding.CallUntilDown(ctx, peer, func(ctx context.Context) (*pb.SetDigestsResponse, error) {
 			return peer.Control.GetSetDigests(ctx, request)
 		})
 		if err != nil {
@@ -189,8 +190,8 @@ func (s *server) listUnbalancedRanges(ctx context.Context, digests []store.SetDi
 		for _, target := range p.targets {
 			if s.isOwnCopy(p, target) {
 				r.earlierCount = len(r.others)
-			} else if !target.peer.IsDown() {
-				r.others = append(r.others, peerSet{target.peer, target.GetSet()})
+			} else if !target.Peer.IsDown() {
+				r.others = append(r.others, peerSet{target.Peer, target.GetSet()})
 			}
 		}
 		held = append(held, r)

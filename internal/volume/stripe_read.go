@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/stripereader"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -101,7 +102,7 @@ func (s *server) readFromSite(ctx context.Context, piece chunkRange, localErr er
 	if wholeErr == nil {
 		return blocks, nil
 	}
-	blocks, err := s.readFromHoldings(ctx, piece, s.searchSite(ctx, false, piece.chunk))
+	blocks, err := s.readFromHoldings(ctx, piece, holding.SearchVolumes(ctx, s.network.List(s.node.Site), false, piece.chunk))
 	if layout := s.guessLayout(piece.chunk); err != nil && layout.IsCoded() {
 		// A search omits the fragments that await repair, whose intact blocks may be the last ones.
 		reader := s.newExpectedReader(piece, layout)
@@ -123,7 +124,7 @@ func (s *server) readWholeInSite(ctx context.Context, source chunkRange) (core.B
 		blocks, err = s.newExpectedReader(source, s.guessLayout(source.chunk)).readBlocks(ctx)
 	}
 	if err != nil {
-		blocks, err = s.readFromHoldings(ctx, source, s.searchSite(ctx, false, source.chunk))
+		blocks, err = s.readFromHoldings(ctx, source, holding.SearchVolumes(ctx, s.network.List(s.node.Site), false, source.chunk))
 	}
 	return blocks, err
 }
@@ -146,17 +147,17 @@ func (s *server) readFromResponsive(ctx context.Context, r chunkRange, layout st
 	if blocks, err := s.newExpectedReader(r, layout).readBlocks(ctx); err == nil {
 		return blocks, nil
 	}
-	return s.readFromHoldings(ctx, r, s.searchSite(ctx, true, r.chunk))
+	return s.readFromHoldings(ctx, r, holding.SearchVolumes(ctx, s.network.List(s.node.Site), true, r.chunk))
 }
 
 // readFromHoldings tries each layout among held by itself.
-func (s *server) readFromHoldings(ctx context.Context, r chunkRange, held holdings) (core.Blocks, error) {
+func (s *server) readFromHoldings(ctx context.Context, r chunkRange, held holding.Set) (core.Blocks, error) {
 	holdersByLayout := map[stripe.Layout][]*peers.Peer{}
 	for h := range held {
 		if holdersByLayout[h.Fragment.Layout] == nil {
 			holdersByLayout[h.Fragment.Layout] = make([]*peers.Peer, h.Fragment.GetWidth())
 		}
-		holdersByLayout[h.Fragment.Layout][h.Fragment.Index] = h.peer
+		holdersByLayout[h.Fragment.Layout][h.Fragment.Index] = h.Peer
 	}
 	err := core.Errorf(core.KindChunkMissing, "no volume has a fragment of chunk %v", r.getID())
 	for layout, holders := range holdersByLayout {
@@ -271,7 +272,7 @@ func (r *stripeReader) readStoredRun(ctx context.Context, holder *peers.Peer, ru
 	request.fragment, request.offset, request.length = r.layout.GetFragment(run.index), run.start, run.end-run.start
 	var readErr error
 	for peer := range r.listSources(holder, run.index) {
-		ctx, cancel := cancelOnSilenceIf(ctx, peer, (r.skipsSilent || peer != holder) && !r.server.network.IsSelf(peer))
+		ctx, cancel := holding.CancelOnSilenceIf(ctx, peer, (r.skipsSilent || peer != holder) && !r.server.network.IsSelf(peer))
 		blocks, err := r.server.readFragment(ctx, peer, request)
 		cancel()
 		if err == nil {

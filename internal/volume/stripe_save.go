@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -179,7 +180,7 @@ func (s *stripeSave) executePlan(ctx context.Context) (*pb.SaveStripeRequest, er
 	plan := &pb.StripePlan{
 		Layout: s.layout.GetFragment(0).Pack(), Assembler: assembler.Node.Name, AssemblyId: rand.Uint64(), IntervalNanoseconds: int64(s.getFragmentInterval()),
 		LaggingVolumes:  s.network.BuildLagReport(),
-		ExcludedVolumes: s.network.ListNames(func(peer *peers.Peer) bool { return s.network.IsInactive(peer) || isFull(peer) }),
+		ExcludedVolumes: s.network.ListNames(func(peer *peers.Peer) bool { return s.network.IsInactive(peer) || holding.IsFull(peer) }),
 	}
 	if s.direct != nil {
 		plan.Assembler, plan.Direct = "", s.direct

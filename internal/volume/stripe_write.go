@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/stripewriter"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/holding"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -71,7 +72,7 @@ func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stri
 func (s *server) storeFragments(ctx context.Context, fragments []chunkCopy) error {
 	info, layout := fragments[0].Info, fragments[0].Fragment.Layout
 	info.Fragment = stripe.Fragment{}
-	placer := s.network.NewPlacer(func(peer *peers.Peer) bool { return s.network.IsUnavailable(peer) || isFull(peer) })
+	placer := s.network.NewPlacer(func(peer *peers.Peer) bool { return s.network.IsUnavailable(peer) || holding.IsFull(peer) })
 	sendContext, cancel := context.WithCancel(s.fetcher.lifetime)
 	writer := stripewriter.New(sendContext, placer.SelectGroup(info.ID[:], layout), s.network.GetStoreTolerance(), func(ctx context.Context, peer *peers.Peer, index int, report func(error)) {
 		s.sendFragment(ctx, peer, fragments[index], report)
@@ -91,7 +92,7 @@ func (s *server) storeFragments(ctx context.Context, fragments []chunkCopy) erro
 		defer cancel()
 		_ = writer.WaitForFragments(ctx, layout.GetWidth())
 		for index, peer := range writer.ListMissing() {
-			s.repairs.missedFragments.addFragment(holding{peer, fragments[index].GetKey()}, info)
+			s.repairs.missedFragments.addFragment(holding.Copy{Peer: peer, Key: fragments[index].GetKey()}, info)
 		}
 		for _, fragment := range fragments {
 			fragment.Buffer.Release()
@@ -135,17 +136,17 @@ func (s *server) RebuildFragments(ctx context.Context, request *pb.RebuildFragme
 	defer mutex.Unlock()
 	stamp, chunksByPeer := store.Stamp{Lease: core.LeaseID(request.GetLease()), Generation: chunk.GetGeneration()}, map[*peers.Peer][]*pb.Chunk{}
 	for _, target := range targets {
-		chunksByPeer[target.peer] = []*pb.Chunk{chunk}
+		chunksByPeer[target.Peer] = []*pb.Chunk{chunk}
 	}
-	held := queryAllHoldings(ctx, chunksByPeer, false)
-	targets = slices.DeleteFunc(targets, func(target holding) bool { return held.hasCovering(target, stamp) })
+	held := holding.QueryAll(ctx, chunksByPeer, false)
+	targets = slices.DeleteFunc(targets, func(target holding.Copy) bool { return held.HasCovering(target, stamp) })
 	if len(targets) > 0 {
 		err = s.rebuildFragments(ctx, chunk, stamp, targets)
 	}
 	return &pb.VolumeAcknowledgement{}, err
 }
 
-func (s *server) decodeTargets(site core.SiteID, chunk *pb.Chunk, fragmentByNode map[string]uint32) (targets []holding, err error) {
+func (s *server) decodeTargets(site core.SiteID, chunk *pb.Chunk, fragmentByNode map[string]uint32) (targets []holding.Copy, err error) {
 	if err := core.ValidateChunk(chunk); err != nil {
 		return nil, err
 	}
@@ -155,14 +156,14 @@ func (s *server) decodeTargets(site core.SiteID, chunk *pb.Chunk, fragmentByNode
 		if err != nil || peer == nil || len(targets) > 0 && fragment.Layout != targets[0].Fragment.Layout {
 			return nil, core.Errorf(core.KindInvalid, "got fragment %#x for %q, expected fragments of one layout for volumes of site %d", packed, name, site)
 		}
-		targets = append(targets, holding{peer, store.Key{ID: core.ChunkID(chunk.GetId()), Fragment: fragment}})
+		targets = append(targets, holding.Copy{Peer: peer, Key: store.Key{ID: core.ChunkID(chunk.GetId()), Fragment: fragment}})
 	}
 	return targets, nil
 }
 
 // rebuildFragments never reads from another location. Too few fragments may be the rest of a
 // deletion that a residency rule ordered, and only placement knows whether the site should have the chunk.
-func (s *server) rebuildFragments(ctx context.Context, chunk *pb.Chunk, stamp store.Stamp, targets []holding) error {
+func (s *server) rebuildFragments(ctx context.Context, chunk *pb.Chunk, stamp store.Stamp, targets []holding.Copy) error {
 	if err := s.rebuildMemory.Acquire(ctx, int64(chunk.GetLength())); err != nil {
 		return err
 	}
@@ -179,8 +180,8 @@ func (s *server) rebuildFragments(ctx context.Context, chunk *pb.Chunk, stamp st
 	for _, target := range targets {
 		sends.Go(func() error {
 			maintainedChunks.WithLabelValues("rebuilt").Inc()
-			return s.network.CallUnlessDown(ctx, wan.Route{Location: s.location, Peer: target.peer, Scope: scopeNode}, func(ctx context.Context) error {
-				return s.storeOnVolume(ctx, target.peer, fragments[target.Fragment.Index], classRepair)
+			return s.network.CallUnlessDown(ctx, wan.Route{Location: s.location, Peer: target.Peer, Scope: scopeNode}, func(ctx context.Context) error {
+				return s.storeOnVolume(ctx, target.Peer, fragments[target.Fragment.Index], classRepair)
 			})
 		})
 	}

@@ -173,7 +173,7 @@ func (s *server) classifyCopies(ctx context.Context, infos []store.Info, keep fu
 	var deletions []store.Deletion
 	for index, info := range infos {
 		if isGarbage(statuses[index]) {
-			deletions = append(deletions, newExactDeletion(info.ID, info.Stamp))
+			deletions = append(deletions, store.NewExactDeletion(info.ID, info.Stamp))
 		} else {
 			keep(info, statuses[index])
 		}

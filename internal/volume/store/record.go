@@ -89,6 +89,11 @@ type Deletion struct {
 	Fragment  *stripe.Fragment // If set, the other copies stay.
 }
 
+// NewExactDeletion deletes a copy only if it still has the stamp for which the deletion was decided.
+func NewExactDeletion(id core.ChunkID, expected Stamp) Deletion {
+	return Deletion{ID: id, Condition: func(stamp Stamp) bool { return stamp == expected }}
+}
+
 // Usage is the disk space that the copies occupy, and their number.
 type Usage struct {
 	Bytes      int64
