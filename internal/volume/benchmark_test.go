@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -109,7 +110,7 @@ func BenchmarkSaveWithASilentVolume(b *testing.B) {
 
 // BenchmarkRebalancingScan measures the search for copies to repair, in a site of 12 volumes that has none.
 func BenchmarkRebalancingScan(b *testing.B) {
-	const copyCount = 20 * sweepBatchSize
+	const copyCount = 20 * maintenance.BatchSize
 	c := startCluster(b, clusterOptions{siteCount: 1, volumeCount: 12})
 	s := c.servers["lon-volume-1"]
 	placer := s.network.NewPlacer(s.network.IsUnavailable)
@@ -124,7 +125,7 @@ func BenchmarkRebalancingScan(b *testing.B) {
 	}
 	require.NoError(b, writers.Wait())
 	for b.Loop() {
-		require.NoError(b, s.rebalanceDisk(b.Context()))
+		require.NoError(b, s.rebalancer.RebalanceDisk(b.Context()))
 	}
 	b.ReportMetric(float64(b.N*copyCount)/b.Elapsed().Seconds(), "copies/s")
 }

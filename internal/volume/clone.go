@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/holding"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
@@ -139,7 +140,7 @@ func (s *server) cloneAtLocation(ctx context.Context, request *pb.CloneChunkRequ
 // cloneInSite links the clone if it can. Otherwise it reads the source, whatever its layout, and stores it like a new chunk.
 func (s *server) cloneInSite(ctx context.Context, request *pb.CloneChunkRequest) error {
 	if s.linkInSite(ctx, request) {
-		maintainedChunks.WithLabelValues("linked").Inc()
+		maintenance.MaintainedChunks.WithLabelValues("linked").Inc()
 		return nil
 	}
 	source := newChunkRange(request.GetSource(), 0, classDemand)
@@ -152,14 +153,14 @@ func (s *server) cloneInSite(ctx context.Context, request *pb.CloneChunkRequest)
 		return err
 	}
 	if s.migrateCloneSource(ctx, request.GetSource(), blocks) && s.linkInSite(ctx, request) {
-		maintainedChunks.WithLabelValues("linked").Inc()
+		maintenance.MaintainedChunks.WithLabelValues("linked").Inc()
 		return nil
 	}
 	content, err := newChunkCopy(request.GetClone().GetChunk(), getCloneStamp(request), blocks.Data)
 	if err != nil {
 		return err
 	}
-	maintainedChunks.WithLabelValues("cloned").Inc()
+	maintenance.MaintainedChunks.WithLabelValues("cloned").Inc()
 	return s.storeInSite(ctx, content)
 }
 
@@ -182,7 +183,7 @@ func (s *server) linkInSite(ctx context.Context, request *pb.CloneChunkRequest) 
 
 func (s *server) linkOnDisk(ctx context.Context, request *pb.CloneChunkRequest) error {
 	sourceID := core.ChunkID(request.GetSource().GetId())
-	if s.repairs.isCorrupt(store.Key{ID: sourceID}) {
+	if s.repairer.IsCorrupt(store.Key{ID: sourceID}) {
 		return core.Errorf(core.KindCorrupt, "the copy of chunk %v on volume %s waits for repair", sourceID, s.node.Name)
 	}
 	source := newCopyRange(request.GetSource(), stripe.Fragment{})
@@ -196,4 +197,24 @@ func (s *server) linkOnDisk(ctx context.Context, request *pb.CloneChunkRequest) 
 		return err
 	}
 	return s.disk.store.Link(sourceID, newInfo(request.GetClone().GetChunk(), getCloneStamp(request), stripe.Fragment{}))
+}
+
+// migrateCloneSource stores the whole chunk in blocks on its present holders, if its former holders have it, and reports
+// whether it did. Each clone of a shared record, which no pass migrates, would otherwise get its own bytes.
+func (s *server) migrateCloneSource(ctx context.Context, source *pb.Chunk, blocks core.Blocks) bool {
+	if !s.network.MayHaveUngroupedChunks() || s.getSaveLayout(int(source.GetLength())).IsCoded() {
+		return false
+	}
+	chunksByPeer := map[*peers.Peer][]*pb.Chunk{}
+	for _, peer := range s.network.NewPlacer(s.network.IsUnavailable).WithoutGroups().SelectHolders(source.GetId(), stripe.Layout{}) {
+		if peer != nil {
+			chunksByPeer[peer] = []*pb.Chunk{source}
+		}
+	}
+	for held, stamp := range holding.QueryAll(ctx, chunksByPeer, true) {
+		if !held.Fragment.IsCoded() {
+			return s.storeInSite(ctx, chunkCopy{Info: newInfo(source, stamp, stripe.Fragment{}), Blocks: blocks}) == nil
+		}
+	}
+	return false
 }

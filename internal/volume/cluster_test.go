@@ -251,7 +251,7 @@ func (c *testCluster) sweepUntil(description string, condition func() bool) {
 	c.t.Helper()
 	c.waitUntil(description, func() bool {
 		for name, s := range c.servers {
-			if err := errors.Join(s.sweepDisk(c.t.Context()), s.rebalanceDisk(c.t.Context())); err != nil {
+			if err := errors.Join(s.sweeper.SweepDisk(c.t.Context()), s.rebalancer.RebalanceDisk(c.t.Context())); err != nil {
 				c.t.Logf("sweep of %s: %v", name, err)
 			}
 		}

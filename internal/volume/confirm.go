@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/holding"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
@@ -33,7 +34,7 @@ const holderTimeoutMargin = 5 * time.Second
 
 // maxExtraVerificationReads is shared by a volume's verifications. With one read at a time, each would
 // queue behind the reads of all running moves (journal/bugs/slow_volume_in_fault_runs.md).
-const maxExtraVerificationReads = 2 * maxConcurrentMoves
+const maxExtraVerificationReads = 2 * maintenance.MaxConcurrentMoves
 
 var errHolderStalled = errors.New("the confirmation at a holder timed out")
 
@@ -400,7 +401,7 @@ func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksReq
 	copies, corruptIndexes, err := s.listReliableCopies(ctx, request.GetChunks(), request.GetVerify())
 	// A returning volume may have missed deletions. Until its first sweep has
 	// completed, a copy counts only if the namespace does not declare it garbage.
-	if err == nil && !s.isInventoryChecked.Load() && !request.GetIncludeGarbage() {
+	if err == nil && !s.sweeper.IsInventoryChecked.Load() && !request.GetIncludeGarbage() {
 		copies, err = s.omitGarbage(ctx, copies)
 	}
 	if err != nil {
@@ -426,8 +427,8 @@ func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksReq
 
 // listReliableCopies returns this volume's copies of chunks that are neither corrupt nor about to be deleted, and the indexes of the chunks with a corrupt one.
 func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, verify bool) (copies []confirmedCopy, corruptIndexes []int, err error) {
-	isSurplus := map[any]bool{} // The marks are read before the copies: see deleteIfSurplus.
-	for key := range s.surplusCopies.Range {
+	isSurplus := map[any]bool{} // The marks are read before the copies: see maintenance.Rebalancer.DeleteIfSurplus.
+	for key := range s.rebalancer.SurplusCopies.Range {
 		isSurplus[key] = true
 	}
 	ids := make([]core.ChunkID, len(chunks))
@@ -447,7 +448,7 @@ func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, ver
 		}
 	}
 	for position, err := range s.checkCopies(ctx, chunks, listed, verify) {
-		if c := listed[position]; core.GetKind(err) == core.KindCorrupt || err == nil && s.repairs.isCorrupt(c.GetKey()) {
+		if c := listed[position]; core.GetKind(err) == core.KindCorrupt || err == nil && s.repairer.IsCorrupt(c.GetKey()) {
 			corruptIndexes = append(corruptIndexes, c.chunkIndex)
 		} else if err == nil {
 			copies = append(copies, c)
@@ -495,7 +496,7 @@ func (s *server) omitGarbage(ctx context.Context, copies []confirmedCopy) (kept 
 			return nil, err
 		}
 		for index, chunkStatus := range statuses {
-			if !isGarbage(chunkStatus) {
+			if !maintenance.IsGarbage(chunkStatus) {
 				kept = append(kept, batch[index])
 			}
 		}

@@ -78,9 +78,8 @@ func TestVerificationQueuesSeveralReadsAndReportsEachCopy(t *testing.T) {
 		chunks = append(chunks, chunk.Chunk)
 	}
 	s := c.servers[name]
-	s.activeTime.Record()      // Reads take turns for the next loadLifetime.
-	s.repairs.readMutex.Lock() // As the read of a move does.
-	releaseTurn := sync.OnceFunc(s.repairs.readMutex.Unlock)
+	s.saveLoad.ActiveTime.Record()                                        // Reads take turns for the next LoadLifetime.
+	releaseTurn := sync.OnceFunc(s.saveLoad.AcquireReadTurn(classRepair)) // As the read of a move does.
 	defer releaseTurn()
 	var intact []core.LocationSet
 	result := make(chan error, 1)
@@ -90,10 +89,10 @@ func TestVerificationQueuesSeveralReadsAndReportsEachCopy(t *testing.T) {
 		result <- err
 	}()
 	c.waitUntil("concurrent reads", func() bool {
-		s.activeTime.Record()
+		s.saveLoad.ActiveTime.Record()
 		var stacks strings.Builder
 		require.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 2))
-		return strings.Count(stacks.String(), "acquireReadTurn") > maxExtraVerificationReads
+		return strings.Count(stacks.String(), "AcquireReadTurn") > maxExtraVerificationReads
 	})
 	releaseTurn()
 	require.NoError(t, <-result)

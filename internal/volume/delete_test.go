@@ -97,8 +97,8 @@ func TestIncompleteScan(t *testing.T) {
 		}
 		return chunkGarbage, nil
 	})
-	require.ErrorIs(t, s.sweepDisk(t.Context()), scanErr)
-	require.False(t, s.isInventoryChecked.Load())
+	require.ErrorIs(t, s.sweeper.SweepDisk(t.Context()), scanErr)
+	require.False(t, s.sweeper.IsInventoryChecked.Load())
 	for _, chunk := range chunks {
 		require.NoError(t, c.checkRead(lon, chunk))
 	}
@@ -109,14 +109,14 @@ func TestSweepKeepsUncommittedAndRestampedCopies(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1})
 	chunk, administrator, s := c.saveChunk(frameSize), c.newAdministrator(lon), c.servers["lon-volume-1"]
 	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED)
-	require.NoError(t, s.sweepDisk(t.Context()))
+	require.NoError(t, s.sweeper.SweepDisk(t.Context()))
 	c.meta.setChunkStatusFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkStatus, error) {
 		return chunkGarbage, administrator.Replicate(t.Context(), chunk.Chunk, core.AllLocations, lon, classPresync)
 	})
-	require.NoError(t, s.sweepDisk(t.Context()))
+	require.NoError(t, s.sweeper.SweepDisk(t.Context()))
 	require.NotEmpty(t, c.listHolders(lon, chunk))
 	c.meta.setChunkStatus(chunkGarbage)
-	require.NoError(t, s.sweepDisk(t.Context()))
+	require.NoError(t, s.sweeper.SweepDisk(t.Context()))
 	require.Empty(t, c.listHolders(lon, chunk))
 }
 
@@ -131,10 +131,10 @@ func TestForbiddenChunksLeaveTheCache(t *testing.T) {
 	require.Empty(t, findPattern(t, s.node.DataDirectory, evicted.data[:32]))
 	c.waitUntil("a read-ahead returns before its cache write", func() bool { return s.disk.cache.GetBlocks(swept.Chunk) != 0 })
 	c.meta.setChunkStatus(chunkGarbage)
-	require.NoError(t, s.sweepDisk(t.Context()))
+	require.NoError(t, s.sweeper.SweepDisk(t.Context()))
 	require.NotEmpty(t, findPattern(t, s.node.DataDirectory, swept.data[:32]))
 	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_FORBIDDEN)
-	require.NoError(t, s.sweepDisk(t.Context()))
+	require.NoError(t, s.sweeper.SweepDisk(t.Context()))
 	require.Empty(t, findPattern(t, s.node.DataDirectory, swept.data[:32]))
 }
 
@@ -150,7 +150,7 @@ func TestFetchThatOutlivesAPurgeIsNotCached(t *testing.T) {
 	_, err := delayed.startFetches(t.Context(), newChunkRange(chunk.Chunk, core.AllLocations, classDemand))
 	require.NoError(t, err)
 	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_FORBIDDEN)
-	require.NoError(t, s.sweepDisk(t.Context()))
+	require.NoError(t, s.sweeper.SweepDisk(t.Context()))
 	close(purged)
 	delayed.goroutines.Wait()
 	require.Empty(t, findPattern(t, s.node.DataDirectory, chunk.data[:32]))
@@ -173,7 +173,7 @@ func TestBucketSweepDeletesOnlyItsOwnOrphans(t *testing.T) {
 		c.meta.setChunkStatusFunction(func(_ core.Location, stamp *pb.ChunkStamp) (pb.ChunkStatus, error) {
 			return step.statusByLease[core.LeaseID(stamp.GetLease())], nil
 		})
-		require.NoError(t, c.servers[step.volume].sweepBucket(t.Context()))
+		require.NoError(t, c.servers[step.volume].sweeper.SweepBucket(t.Context()))
 		require.Equal(t, step.isKept, c.confirmChunk(lon, chunk).Contains(core.LocationBucket), "%+v", step)
 	}
 }

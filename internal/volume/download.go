@@ -168,7 +168,7 @@ func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations co
 		return core.Blocks{}, peers.SelectError(siteErr, err)
 	}
 	if (locations & f.getLocations()).Contains(s.location) && core.GetKind(siteErr) == core.KindChunkMissing && f.retainUntil == nil {
-		s.repairs.addCopy(f.chunkRange, siteErr)
+		s.repairer.AddCopy(f.chunk, f.allowed, f.fragment, siteErr)
 	}
 	return blocks, nil
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/pacer"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 )
 
 // Limits of the chunk bytes in memory. Each stage has its own, because a stage waits for later stages on
@@ -14,7 +15,7 @@ const (
 	fragmentMemoryLimit  = 2 * certificateShareSize // Of the fragments from clients.
 	assemblyMemoryLimit  = 512 << 20
 	stragglerMemoryLimit = 128 << 20 // Of acknowledged stripes whose last fragment is still being stored.
-	rebuildMemoryLimit   = maxConcurrentMoves * core.MaxChunkSize
+	rebuildMemoryLimit   = maintenance.MaxConcurrentMoves * core.MaxChunkSize
 )
 
 // A volume sends presyncWindowSize bytes of pre-synced chunks to its site's disks at once, so a disk's queue has on

@@ -48,13 +48,4 @@ var (
 	cacheWriteErrors = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_volume_cache_write_errors_total", Help: "Fetched pieces that could not be cached.",
 	})
-	maintainedChunks = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "shotfs_volume_maintained_chunks_total", Help: "Copies collected, copied, moved, rebuilt or repaired by background tasks, and chunks cloned or linked.",
-	}, []string{"action"})
-	failedPasses = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "shotfs_volume_failed_passes_total", Help: "Passes of a background task that did not complete.",
-	}, []string{"task"})
-	lastCompletePass = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "shotfs_volume_last_complete_pass_timestamp_seconds", Help: "End of the latest complete pass of a background task.",
-	}, []string{"task"})
 )

@@ -32,7 +32,7 @@ func (c *testCluster) countCopies() (copyCount int) {
 // rebalanceInTurn runs one pass on each volume, and returns the largest number of copies after a pass.
 func (c *testCluster) rebalanceInTurn() (maxCopyCount int) {
 	for _, s := range c.servers {
-		_ = s.rebalanceDisk(c.t.Context())
+		_ = s.rebalancer.RebalanceDisk(c.t.Context())
 		maxCopyCount = max(maxCopyCount, c.countCopies())
 	}
 	return maxCopyCount

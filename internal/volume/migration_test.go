@@ -49,13 +49,13 @@ func TestChunksOfVersion4StayReadableAndMigrateOnlyInTheConversionPass(t *testin
 		require.True(t, c.isConfirmed(chunk))
 	}
 	for _, s := range c.servers {
-		require.NoError(t, s.rebalanceDisk(t.Context()))
+		require.NoError(t, s.rebalancer.RebalanceDisk(t.Context()))
 	}
 	require.Equal(t, before, listAll())
 
 	c.waitUntil("the chunks have migrated", func() bool {
 		for _, s := range c.servers {
-			_ = s.convertDisk(t.Context())
+			_ = s.rebalancer.ConvertDisk(t.Context())
 			require.False(t, slices.ContainsFunc(listAll(), func(fragments map[string][]stripe.Fragment) bool { return !survivesLosses(fragments, 2) }))
 		}
 		return c.hasLayout(layout, stripes...) && c.hasLayout(stripe.Layout{}, copies...)

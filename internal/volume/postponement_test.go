@@ -27,13 +27,13 @@ func TestBusySpareThatReplacesARemovedHolderMovesItsOtherFragment(t *testing.T) 
 	c.deleteCopies(chunk, holders[1])
 
 	c.waitUntil("the repair of fragment 2", func() bool {
-		spare.busyTime.Record()
-		return c.servers[holders[0]].rebalanceDisk(t.Context()) == nil && len(spare.disk.listCopies(chunk.Chunk)) == 2
+		spare.saveLoad.BusyTime.Record()
+		return c.servers[holders[0]].rebalancer.RebalanceDisk(t.Context()) == nil && len(spare.disk.listCopies(chunk.Chunk)) == 2
 	})
 	require.False(t, survivesLosses(c.listFragments(chunk), 2))
 	c.waitUntil("the stripe survives the loss of two machines", func() bool {
-		spare.busyTime.Record()
-		return spare.rebalanceDisk(t.Context()) == nil && survivesLosses(c.listFragments(chunk), 2)
+		spare.saveLoad.BusyTime.Record()
+		return spare.rebalancer.RebalanceDisk(t.Context()) == nil && survivesLosses(c.listFragments(chunk), 2)
 	})
 }
 
@@ -47,9 +47,9 @@ func TestPostponedMoveDoesNotKeepTheRefillOfAnotherSparePending(t *testing.T) {
 	}
 	idle := c.servers[spares[0]] // The other spare runs no pass, as while its move is postponed.
 	c.waitUntil("the move of fragment 1, and a complete pass", func() bool {
-		idle.lastRebalance.Store(nil)
-		_ = idle.rebalanceDisk(t.Context()) // The deletion of the spare's copy waits for fragment 2.
-		return len(c.listFragments(chunk)[holders[1]]) == 1 && idle.lastRebalance.Load() != nil
+		idle.rebalancer.LastRebalance.Store(nil)
+		_ = idle.rebalancer.RebalanceDisk(t.Context()) // The deletion of the spare's copy waits for fragment 2.
+		return len(c.listFragments(chunk)[holders[1]]) == 1 && idle.rebalancer.LastRebalance.Load() != nil
 	})
 	require.Contains(t, c.listFragments(chunk), spares[0])
 	c.waitForLayout(layout, chunk)
@@ -62,6 +62,6 @@ func TestLagOfAllVolumesDoesNotPostponeAMove(t *testing.T) {
 	c.putFragment(spare.node.Name, chunk, layout.GetFragment(1), store.Stamp{})
 	c.deleteCopies(chunk, holders[1])
 	spare.network.AdoptLagReport(spare.node.Site, slices.Collect(maps.Keys(c.servers)))
-	require.Len(t, spare.omitPostponed(spare.planRebalancing(t.Context(), spare.disk.listCopies(chunk.Chunk))), 1)
+	require.Len(t, spare.rebalancer.OmitPostponed(spare.rebalancer.PlanRebalancing(t.Context(), spare.disk.listCopies(chunk.Chunk))), 1)
 	c.waitForLayout(layout, chunk)
 }

@@ -181,7 +181,7 @@ func (s *server) readDurableCopy(r chunkRange) (core.Blocks, error) {
 	if endLookup(); err != nil {
 		return core.Blocks{}, err
 	}
-	defer s.acquireReadTurn(r.class)()
+	defer s.saveLoad.AcquireReadTurn(r.class)()
 	defer s.disk.operations.beginOperation()()
 	read := s.disk.store.Read
 	if r.class != classDemand {
@@ -189,7 +189,7 @@ func (s *server) readDurableCopy(r chunkRange) (core.Blocks, error) {
 	}
 	blocks, err := read(info.GetKey(), r.offset, r.length)
 	if core.GetKind(err) == core.KindCorrupt {
-		s.repairs.addCopy(r, err)
+		s.repairer.AddCopy(r.chunk, r.allowed, r.fragment, err)
 	}
 	return blocks, err
 }
@@ -303,4 +303,9 @@ func (c *readerCounter) addReaders(id core.ChunkID, delta int) int {
 		delete(c.countByID, id)
 	}
 	return c.countByID[id]
+}
+
+// newCopyRange returns the background request for all of one fragment of chunk.
+func newCopyRange(chunk *pb.Chunk, fragment stripe.Fragment) chunkRange {
+	return chunkRange{chunk: chunk, fragment: fragment, length: fragment.GetFragmentLength(int(chunk.GetLength())), class: classRepair}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -67,7 +68,7 @@ func BenchmarkRepair(b *testing.B) {
 	}
 	for _, s := range c.servers {
 		c.Start(func(ctx context.Context) error {
-			s.runLoadSamples(ctx)
+			s.sampleSaveLoad(ctx)
 			return nil
 		})
 	}
@@ -100,7 +101,7 @@ func BenchmarkRepair(b *testing.B) {
 		for s, chunks := range affectedByReader {
 			readers.Go(func() error {
 				var reads errgroup.Group
-				reads.SetLimit(maxConcurrentMoves)
+				reads.SetLimit(maintenance.MaxConcurrentMoves)
 				for _, chunk := range chunks {
 					reads.Go(func() error {
 						_, err := s.readWholeInSite(b.Context(), newChunkRange(chunk, 0, classRepair))

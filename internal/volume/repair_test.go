@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -47,7 +48,7 @@ func TestScrubRepairsTwoCorruptCopiesFromEachOther(t *testing.T) {
 		flipBit(t, c.GetNode(name).DataDirectory, chunk, index*core.BlockSize)
 	}
 	for name, s := range c.servers {
-		require.NoError(t, s.scrubDisk(t.Context()))
+		require.NoError(t, s.repairer.ScrubDisk(t.Context()))
 		c.waitForIntactCopy(name, chunk)
 	}
 }
@@ -61,7 +62,7 @@ func TestScrubRepairsABlockThatBothCopiesLostFromAnotherSite(t *testing.T) {
 		flipBit(t, c.GetNode(name).DataDirectory, chunk, 0)
 	}
 	for _, name := range holders {
-		require.NoError(t, c.servers[name].scrubDisk(t.Context()))
+		require.NoError(t, c.servers[name].repairer.ScrubDisk(t.Context()))
 		c.waitForIntactCopy(name, chunk)
 	}
 }
@@ -86,7 +87,7 @@ func TestVerifyFindsACopyThatMovesToAVolumeThatHasAnswered(t *testing.T) {
 	moving.Locations, resident.Locations = uint64(core.NewLocationSet(lon)), uint64(core.NewLocationSet(lon))
 	c.deleteCopies(moving, holders[0])
 	// The first holder asks the namespace about its copies after it has listed them, and before the second holder is asked.
-	c.servers[holders[0]].isInventoryChecked.Store(false)
+	c.servers[holders[0]].sweeper.IsInventoryChecked.Store(false)
 	var hasMoved atomic.Bool
 	c.meta.setChunkStatusFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkStatus, error) {
 		if hasMoved.CompareAndSwap(false, true) {
@@ -132,13 +133,13 @@ func TestRepairLeavesSpaceForSaves(t *testing.T) {
 	chunk, holders := c.putChunk(layout, 0, 1)
 	c.deleteCopies(chunk, holders[1])
 	for _, s := range c.servers {
-		s.disk.pendingBytes.Add(s.disk.getSpace().available - capacity/saveReserveDivisor)
+		s.disk.pendingBytes.Add(s.disk.getSpace().available - capacity/maintenance.SaveReserveDivisor)
 	}
 	rebalance := func() error {
 		for _, peer := range c.servers[holders[0]].network.List(1) {
-			c.waitUntil("a heartbeat with the free space", func() bool { return peer.GetStatus().GetAvailableBytes() <= capacity/saveReserveDivisor })
+			c.waitUntil("a heartbeat with the free space", func() bool { return peer.GetStatus().GetAvailableBytes() <= capacity/maintenance.SaveReserveDivisor })
 		}
-		return c.servers[holders[0]].rebalanceDisk(t.Context())
+		return c.servers[holders[0]].rebalancer.RebalanceDisk(t.Context())
 	}
 	coretest.RequireKind(t, core.KindNoSpace, rebalance())
 	require.Len(t, c.listHolders(lon, chunk), layout.GetWidth()-1)
@@ -179,15 +180,11 @@ func TestVolumeWithAnEmptyDiskIsRefilled(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
 	chunk, survivor := c.saveChunk(frameSize), c.servers["lon-volume-1"]
-	var hasRebalanced atomic.Bool
 	c.Start(func(ctx context.Context) error {
-		survivor.repeatPass(ctx, "rebalance", false, func(ctx context.Context) error {
-			defer hasRebalanced.Store(true)
-			return survivor.rebalanceDisk(ctx)
-		})
+		survivor.rebalancer.RunRebalances(ctx)
 		return nil
 	})
-	c.waitUntil("the first pass", hasRebalanced.Load)
+	c.waitUntil("the first pass", func() bool { return survivor.rebalancer.LastRebalance.Load() != nil })
 	c.wipeVolume("lon-volume-2")
 	c.waitForIntactCopy("lon-volume-2", chunk)
 }
@@ -206,7 +203,7 @@ func TestRepairAsksTheNamespaceOnlyAboutMissingCopies(t *testing.T) {
 		}
 		return pb.ChunkStatus_CHUNK_STATUS_PENDING, nil
 	})
-	c.waitUntil("a complete pass", func() bool { return c.servers["lon-volume-1"].rebalanceDisk(t.Context()) == nil })
+	c.waitUntil("a complete pass", func() bool { return c.servers["lon-volume-1"].rebalancer.RebalanceDisk(t.Context()) == nil })
 	require.Len(t, c.listHolders(lon, lost), 2)
 	require.Empty(t, c.listHolders(lon, garbage))
 }
@@ -248,7 +245,7 @@ func TestRebalancingSkipsACopyThatArrivedAfterTheBatchQuery(t *testing.T) {
 	info := sender.disk.listCopies(chunk.Chunk)[0]
 	receiver := slices.DeleteFunc(sender.network.List(sender.node.Site), sender.network.IsSelf)[0]
 	flipBit(t, sender.node.DataDirectory, chunk, 0) // Any attempt to send this copy fails.
-	require.NoError(t, sender.ensureCopy(t.Context(), receiver, plan{Info: info}, &moveBatch{slotCount: 1}))
+	require.NoError(t, sender.rebalancer.EnsureCopy(t.Context(), receiver, maintenance.Plan{Info: info}, sender.rebalancer.NewMoveBatch(nil)))
 }
 
 func TestRebalancingThatSkipsABrieflySilentVolumeIsIncomplete(t *testing.T) {
@@ -259,7 +256,7 @@ func TestRebalancingThatSkipsABrieflySilentVolumeIsIncomplete(t *testing.T) {
 	receiver := slices.DeleteFunc(sender.network.List(sender.node.Site), sender.network.IsSelf)[0]
 	c.stopVolume("lon-volume-2")
 	c.waitUntil("lon-volume-2 is silent", receiver.IsSilent)
-	if err := sender.rebalanceDisk(t.Context()); err == nil {
+	if err := sender.rebalancer.RebalanceDisk(t.Context()); err == nil {
 		require.True(t, receiver.IsDown(), "only the return of a volume that was down starts another pass")
 	}
 }
@@ -269,7 +266,7 @@ func TestVolumesThatRelyOnEachOtherKeepACopy(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
 	chunk, first, second := c.saveChunk(1000), c.servers["lon-volume-1"], c.servers["lon-volume-2"]
 	info := first.disk.listCopies(chunk.Chunk)[0]
-	second.surplusCopies.Store(info.GetKey(), nil) // second has been confirmed by first, and is about to delete.
-	require.Error(t, first.deleteIfSurplus(t.Context(), newPlan(first.network.NewPlacer(first.network.IsSelf), info, info.Fragment.Layout)))
+	second.rebalancer.SurplusCopies.Store(info.GetKey(), nil) // second has been confirmed by first, and is about to delete.
+	require.Error(t, first.rebalancer.DeleteIfSurplus(t.Context(), maintenance.NewPlan(first.network.NewPlacer(first.network.IsSelf), info, info.Fragment.Layout)))
 	require.Contains(t, c.listHolders(lon, chunk), first.node.Name)
 }

@@ -74,7 +74,7 @@ func BenchmarkRestart(b *testing.B) {
 	c.startVolume(restarted)
 	c.waitForHeartbeats()
 	startTime = time.Now()
-	require.NoError(b, c.servers[survivor].rebalanceDisk(b.Context()))
+	require.NoError(b, c.servers[survivor].rebalancer.RebalanceDisk(b.Context()))
 	passDuration := time.Since(startTime)
 	for b.Loop() {
 		b.StopTimer()

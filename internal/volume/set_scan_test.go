@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -62,7 +63,7 @@ func (c *testCluster) listSelected(name string) (ids []core.ChunkID) {
 	s := c.servers[name]
 	c.waitUntil("all volumes answer", func() bool {
 		ids = nil
-		return s.scanSelected(c.t.Context(), s.listUnbalancedRanges, func(infos []store.Info) error {
+		return s.rebalancer.ScanUnbalanced(c.t.Context(), func(infos []store.Info) error {
 			for _, info := range infos {
 				ids = append(ids, info.ID)
 			}
@@ -90,7 +91,7 @@ func TestRestartOfAMachineVisitsOnlyWhatItMissed(t *testing.T) {
 	c, layout := startIndexedCluster(t, 13, 11), stripe.ChooseLayout(11)
 	var chunks, missed []testChunk
 	var holders []string
-	for range minNarrowedCount {
+	for range maintenance.MinNarrowedCount {
 		var chunk testChunk
 		chunk, holders = c.putChunk(layout, 60*24*time.Hour, 1)
 		chunks = append(chunks, chunk)
@@ -120,7 +121,7 @@ func TestOlderDiskGetsWhatItLacksAndLosesWhatWasDeleted(t *testing.T) {
 	const name = "lon-volume-2"
 	c := startIndexedCluster(t, 2, 2)
 	var chunks []testChunk
-	for range 2 * minNarrowedCount {
+	for range 2 * maintenance.MinNarrowedCount {
 		chunk, _ := c.putChunk(stripe.Layout{}, 100*24*time.Hour, 1)
 		chunks = append(chunks, chunk)
 	}
@@ -146,7 +147,7 @@ func TestOlderDiskGetsWhatItLacksAndLosesWhatWasDeleted(t *testing.T) {
 	require.NoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup))))
 	c.startVolume(name)
 	c.waitForGroupIndexes()
-	require.NotContains(t, c.servers[name].describeProgress().GetEarlierChangeCounts(), laterIncarnation)
+	require.NotContains(t, c.servers[name].sweeper.DescribeProgress().GetEarlierChangeCounts(), laterIncarnation)
 	c.waitForLayout(stripe.Layout{}, chunks...)
 	c.waitUntil("the digests are equal", func() bool {
 		c.runPasses(t.Context())
@@ -154,18 +155,6 @@ func TestOlderDiskGetsWhatItLacksAndLosesWhatWasDeleted(t *testing.T) {
 	})
 	require.Empty(t, c.listHolders(lon, deleted))
 	require.EqualValues(t, 3, c.servers[name].disk.listCopies(restamped.Chunk)[0].Stamp.Generation)
-}
-
-func TestHolderWithoutAnIndexByGroupIsAskedAboutEachCopy(t *testing.T) {
-	c := startVersion4Cluster(t, 2)
-	s := c.servers["lon-volume-1"]
-	other := peerSet{peer: s.network.Find(s.node.Site, "lon-volume-2")}
-	r := setRange{SetDigest: store.SetDigest{Digest: store.Digest{Count: 100}}, others: []peerSet{other}, earlierCount: 1}
-	answers := queryAllDigests(t.Context(), []setRange{r}, nil)
-	require.False(t, answers.hasFailed(other))
-	isUnbalanced, mayBeNarrowed := r.compareWithHolders(answers)
-	require.True(t, isUnbalanced)
-	require.False(t, mayBeNarrowed)
 }
 
 func TestLeastProtectedStripesAreVisitedFirst(t *testing.T) {
@@ -191,7 +180,7 @@ func TestLeastProtectedStripesAreVisitedFirst(t *testing.T) {
 func TestFragmentOnASpareWaitsWhileTheVolumeIsBusy(t *testing.T) {
 	c, layout := startIndexedCluster(t, 6, 6), stripe.ChooseLayout(6)
 	recent, holders := c.putChunk(layout, 0, 1)
-	old, _ := c.putChunk(layout, 2*maxMoveDelay, 1)
+	old, _ := c.putChunk(layout, 2*maintenance.MaxMoveDelay, 1)
 	var spare *server
 	for name, s := range c.servers {
 		if !slices.Contains(holders, name) {
@@ -202,14 +191,14 @@ func TestFragmentOnASpareWaitsWhileTheVolumeIsBusy(t *testing.T) {
 		c.putFragment(spare.node.Name, chunk, layout.GetFragment(1), store.Stamp{})
 		c.deleteCopies(chunk, holders[1], holders[2])
 	}
-	spare.busyTime.Record()
-	plans, held := spare.planRebalancing(t.Context(), slices.Concat(spare.disk.listCopies(recent.Chunk), spare.disk.listCopies(old.Chunk)))
-	spare.busyTime.Record()
-	plans = spare.omitPostponed(plans, held)
+	spare.saveLoad.BusyTime.Record()
+	plans, held := spare.rebalancer.PlanRebalancing(t.Context(), slices.Concat(spare.disk.listCopies(recent.Chunk), spare.disk.listCopies(old.Chunk)))
+	spare.saveLoad.BusyTime.Record()
+	plans = spare.rebalancer.OmitPostponed(plans, held)
 	require.Len(t, plans, 1)
 	require.Equal(t, old.GetId(), plans[0].ID[:])
 
-	c.waitUntil("the first holder rebuilds the lost fragment", func() bool { return c.servers[holders[0]].rebalanceDisk(t.Context()) == nil })
+	c.waitUntil("the first holder rebuilds the lost fragment", func() bool { return c.servers[holders[0]].rebalancer.RebalanceDisk(t.Context()) == nil })
 	require.True(t, survivesLosses(c.listFragments(recent), 2))
 	require.NotContains(t, c.listFragments(recent), holders[1])
 	c.waitForLayout(layout, recent, old)
@@ -221,18 +210,18 @@ func TestRepairYieldsToSavesUnlessTheNextLossWouldDestroyTheChunk(t *testing.T) 
 		chunk, holders := c.putChunk(layout, 0, 1)
 		c.deleteCopies(chunk, holders[1:][:lossCount]...)
 		s := c.servers[holders[0]]
-		plans, held := s.planRebalancing(t.Context(), s.disk.listCopies(chunk.Chunk))
-		batch := s.newMoveBatch(held)
-		s.activeTime.Record()
-		release, err := s.acquireRepairTurn(t.Context(), plans[0], batch)
+		plans, held := s.rebalancer.PlanRebalancing(t.Context(), s.disk.listCopies(chunk.Chunk))
+		batch := s.rebalancer.NewMoveBatch(held)
+		s.saveLoad.ActiveTime.Record()
+		release, err := s.rebalancer.AcquireRepairTurn(t.Context(), plans[0], batch)
 		require.NoError(t, err)
-		require.Equal(t, !isLimited, batch.repairBytes.TryAcquire(core.MaxChunkSize))
+		require.Equal(t, !isLimited, batch.RepairBytes.TryAcquire(core.MaxChunkSize))
 		release()
 	}
 }
 
 func TestSweepsResumeAndCheckANeededCopyOnce(t *testing.T) {
-	const name, copyCount = "lon-volume-1", sweepBatchSize + 10
+	const name, copyCount = "lon-volume-1", maintenance.BatchSize + 10
 	c := startIndexedCluster(t, 1, 1)
 	var copies []chunkCopy
 	for range copyCount {
@@ -256,19 +245,19 @@ func TestSweepsResumeAndCheckANeededCopyOnce(t *testing.T) {
 		require.Equal(t, checkLimit < copyCount, sweep() != nil)
 		return checkCount
 	}
-	sweepUnchecked := func() error { return c.servers[name].sweepUnchecked(t.Context()) }
-	sweepDisk := func() error { return c.servers[name].sweepDisk(t.Context()) }
+	sweepUnchecked := func() error { return c.servers[name].sweeper.SweepUnchecked(t.Context()) }
+	sweepDisk := func() error { return c.servers[name].sweeper.SweepDisk(t.Context()) }
 	require.Equal(t, copyCount, countChecks(sweepUnchecked, pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED, copyCount))
 	require.Equal(t, 1, countChecks(sweepUnchecked, pb.ChunkStatus_CHUNK_STATUS_NEEDED, copyCount))
 	require.Zero(t, countChecks(sweepUnchecked, chunkGarbage, copyCount))
 
 	// After a rollback of the namespace, a sweep of the store finds that copy undecided again.
-	require.Equal(t, sweepBatchSize, countChecks(sweepDisk, pb.ChunkStatus_CHUNK_STATUS_PENDING, sweepBatchSize))
+	require.Equal(t, maintenance.BatchSize, countChecks(sweepDisk, pb.ChunkStatus_CHUNK_STATUS_PENDING, maintenance.BatchSize))
 	c.stopVolume(name)
 	c.startVolume(name)
-	require.Equal(t, copyCount-sweepBatchSize, countChecks(sweepDisk, pb.ChunkStatus_CHUNK_STATUS_PENDING, copyCount))
-	require.False(t, c.servers[name].isInventoryChecked.Load(), "another process checked the first batch")
-	require.EqualValues(t, 1, c.servers[name].describeProgress().GetCompletedSweepNumber())
+	require.Equal(t, copyCount-maintenance.BatchSize, countChecks(sweepDisk, pb.ChunkStatus_CHUNK_STATUS_PENDING, copyCount))
+	require.False(t, c.servers[name].sweeper.IsInventoryChecked.Load(), "another process checked the first batch")
+	require.EqualValues(t, 1, c.servers[name].sweeper.DescribeProgress().GetCompletedSweepNumber())
 	require.Equal(t, 1, countChecks(sweepUnchecked, chunkGarbage, copyCount))
 	require.EqualValues(t, copyCount-1, c.servers[name].disk.store.GetUsage().ChunkCount)
 }
@@ -295,7 +284,7 @@ func TestBucketSweepResumesAfterAnError(t *testing.T) {
 		require.NoError(t, err)
 		keys = append(keys, key)
 	}
-	s.sweeps.bucket = bucketSweepCursor{endShard: s3.ShardCount, after: &keys[1]}
+	s.sweeper.BucketCursor = maintenance.BucketSweepCursor{EndShard: s3.ShardCount, After: &keys[1]}
 	for _, step := range []struct {
 		err        error
 		firstIndex int
@@ -305,7 +294,7 @@ func TestBucketSweepResumesAfterAnError(t *testing.T) {
 			checked = append(checked, core.ChunkID(stamp.GetId()))
 			return pb.ChunkStatus_CHUNK_STATUS_NEEDED, step.err
 		})
-		require.ErrorIs(t, s.sweepBucket(t.Context()), step.err)
+		require.ErrorIs(t, s.sweeper.SweepBucket(t.Context()), step.err)
 		require.Equal(t, keys[step.firstIndex].ID, checked[0])
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 )
 
 const (
@@ -21,9 +22,9 @@ type slowSaveDetector struct {
 	slowWriteTime core.Progress
 }
 
-// hasSlowSaves reports whether a write was slow within loadLifetime.
+// hasSlowSaves reports whether a write was slow within maintenance.LoadLifetime.
 func (d *slowSaveDetector) hasSlowSaves() bool {
-	return time.Since(d.slowWriteTime.GetTime()) < loadLifetime
+	return time.Since(d.slowWriteTime.GetTime()) < maintenance.LoadLifetime
 }
 
 // beginSave times the write of a save until the caller calls end.

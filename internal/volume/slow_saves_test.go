@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 )
 
 func TestSaveIsSlowOnlyBeyondWhatItsQueueExplains(t *testing.T) {
@@ -27,7 +28,7 @@ func TestSaveIsSlowOnlyBeyondWhatItsQueueExplains(t *testing.T) {
 
 		runSave(1, 2*slowWriteDuration)
 		require.True(t, detector.hasSlowSaves())
-		require.NoError(t, core.Sleep(t.Context(), loadLifetime))
+		require.NoError(t, core.Sleep(t.Context(), maintenance.LoadLifetime))
 		require.False(t, detector.hasSlowSaves())
 	})
 }

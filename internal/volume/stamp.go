@@ -10,11 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
-
-// errDeletionRefused means that the chunk statuses are valid for everything but deletion.
-var errDeletionRefused = errors.New("the meta nodes permit no deletion")
 
 var errUndecodableStamp = errors.New("cannot decode the stamp")
 
@@ -75,7 +73,7 @@ func decodeStamp(name string, encoded []byte) (*pb.StoreStamp, error) {
 }
 
 // checkChunksForDeletion is checkChunks for a caller that deletes from location. With
-// errDeletionRefused it still returns the chunk statuses. stamps may be empty.
+// maintenance.ErrDeletionRefused it still returns the chunk statuses. stamps may be empty.
 func (s *server) checkChunksForDeletion(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkStatus, error) {
 	storeStamp, err := s.ReadStamp(ctx, &pb.ReadStampRequest{Location: uint32(location)})
 	if err != nil {
@@ -83,7 +81,7 @@ func (s *server) checkChunksForDeletion(ctx context.Context, location core.Locat
 	}
 	response, err := s.requestChunkStatuses(ctx, &pb.CheckChunksRequest{Location: uint32(location), Chunks: stamps, StoreStamp: storeStamp})
 	if err == nil && !response.GetMayDelete() {
-		err = core.Errorf(core.KindWouldBlock, "%w: %s", errDeletionRefused, cmp.Or(response.GetDeletionRefusal(), "their build keeps no stamps"))
+		err = core.Errorf(core.KindWouldBlock, "%w: %s", maintenance.ErrDeletionRefused, cmp.Or(response.GetDeletionRefusal(), "their build keeps no stamps"))
 	}
 	if err == nil && location == core.LocationBucket {
 		err = s.checkMutualRetirement(ctx)
@@ -103,7 +101,7 @@ func (s *server) checkMutualRetirement(ctx context.Context) error {
 		}
 		if core.LocationSet(stamp.GetRetiredSites()).Contains(s.location) {
 			return core.Errorf(core.KindWouldBlock, "%w: the retired site %s has retired this site too; once it is stopped for good, delete %s%d from the bucket",
-				errDeletionRefused, site.GetName(), stampKeyPrefix, site.GetId())
+				maintenance.ErrDeletionRefused, site.GetName(), stampKeyPrefix, site.GetId())
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -19,13 +20,13 @@ func TestNothingIsDeletedWithoutPermission(t *testing.T) {
 	c.meta.setChunkStatus(chunkGarbage)
 	deletions := []*pb.ChunkDeletion{{Id: chunk.GetId()}}
 	for _, err := range []error{
-		s.sweepDisk(t.Context()), s.sweepBucket(t.Context()),
+		s.sweeper.SweepDisk(t.Context()), s.sweeper.SweepBucket(t.Context()),
 		administrator.DeleteFromVolume(t.Context(), s.node.Name, deletions), administrator.DeleteFromBucket(t.Context(), deletions),
 	} {
-		require.ErrorContains(t, err, errDeletionRefused.Error())
+		require.ErrorContains(t, err, maintenance.ErrDeletionRefused.Error())
 	}
 	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED)
-	require.ErrorContains(t, c.clients[lon].Discard(t.Context(), testLease, []*pb.Chunk{chunk.Chunk}), errDeletionRefused.Error())
+	require.ErrorContains(t, c.clients[lon].Discard(t.Context(), testLease, []*pb.Chunk{chunk.Chunk}), maintenance.ErrDeletionRefused.Error())
 	require.Equal(t, core.NewLocationSet(lon, core.LocationBucket), c.confirmChunk(lon, chunk))
 }
 

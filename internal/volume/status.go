@@ -48,8 +48,8 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 		CacheBytes:          uint64(s.disk.cache.GetSize()),
 		ReachableLocations:  uint64(reachable),
 		SiteHealthDigest:    s.network.GetSiteHealthDigest(reachable),
-		SweptPolicyRevision: s.sweptPolicyRevision.Load(),
-		DamagedChunkCount:   uint64(s.repairs.getLength()),
+		SweptPolicyRevision: s.sweeper.SweptPolicyRevision.Load(),
+		DamagedChunkCount:   uint64(s.repairer.CountTasks()),
 		StripeLayout:        s.getSiteLayout().GetFragment(0).Pack(),
 		DiskStalled:         s.getDiskDelay() > diskStallDelay,
 		UsesPlacementGroups: s.network.UsesGroups(),
@@ -58,9 +58,9 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 	if !withLinks {
 		return status
 	}
-	status.StampBackupError, status.StoreProgress = s.stampFile.backup.getProblem(), s.describeProgress()
-	status.LastRebalance = cmp.Or(s.lastRebalance.Load(), &pb.RebalanceRecord{})
-	status.BucketError, status.BucketSweptPolicyRevision = s.network.DescribeBucketProblem(), new(s.bucketSweptPolicyRevision.Load())
+	status.StampBackupError, status.StoreProgress = s.stampFile.backup.getProblem(), s.sweeper.DescribeProgress()
+	status.LastRebalance = cmp.Or(s.rebalancer.LastRebalance.Load(), &pb.RebalanceRecord{})
+	status.BucketError, status.BucketSweptPolicyRevision = s.network.DescribeBucketProblem(), new(s.sweeper.BucketSweptPolicyRevision.Load())
 	for location := range s.network.GetRemoteLocations().All() {
 		status.Links = append(status.Links, &pb.VolumeLinkStatus{
 			Location:             uint32(location),

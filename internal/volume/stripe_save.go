@@ -209,7 +209,7 @@ func (s *stripeSave) scheduleRebuilds(report *pb.SaveStripeRequest) error {
 	local, localErr := s.decodeTargets(s.node.Site, chunk, report.GetMissedFragmentByNode())
 	remote, remoteErr := s.decodeTargets(core.SiteID(s.location), chunk, report.GetMissedOffSite())
 	for _, target := range slices.Concat(local, remote) {
-		s.repairs.missedFragments.addFragment(target, newInfo(chunk, store.Stamp{Lease: core.LeaseID(s.header.GetLease())}, stripe.Fragment{}))
+		s.repairer.AddMissedFragment(target, newInfo(chunk, store.Stamp{Lease: core.LeaseID(s.header.GetLease())}, stripe.Fragment{}))
 	}
 	return cmp.Or(localErr, remoteErr)
 }

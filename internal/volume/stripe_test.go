@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -80,8 +81,8 @@ func (c *testCluster) hasLayout(layout stripe.Layout, chunks ...testChunk) bool 
 func (c *testCluster) runPasses(ctx context.Context) {
 	var passes sync.WaitGroup
 	for _, s := range c.servers {
-		passes.Go(func() { _ = s.rebalanceDisk(ctx) })
-		passes.Go(func() { _ = s.convertDisk(ctx) })
+		passes.Go(func() { _ = s.rebalancer.RebalanceDisk(ctx) })
+		passes.Go(func() { _ = s.rebalancer.ConvertDisk(ctx) })
 	}
 	passes.Wait()
 }
@@ -186,7 +187,7 @@ func TestCorruptFragmentsAreNeverServedAndAreRepaired(t *testing.T) {
 		},
 		func(testChunk) (err error) {
 			for _, s := range c.servers {
-				err = errors.Join(err, s.scrubDisk(t.Context()))
+				err = errors.Join(err, s.repairer.ScrubDisk(t.Context()))
 			}
 			return err
 		},
@@ -337,7 +338,7 @@ func TestConversionKeepsWholeCopiesWhileAFragmentIsCorrupt(t *testing.T) {
 	flipBit(t, c.GetNode(holders[0]).DataDirectory, chunk, 0)
 	c.putFragment(holders[1], chunk, stripe.Fragment{}, store.Stamp{Lease: testLease})
 	s := c.servers[holders[1]]
-	require.Error(t, s.deleteIfSurplus(t.Context(), newPlan(s.network.NewPlacer(s.network.IsUnavailable), s.disk.listCopies(chunk.Chunk)[0], layout)))
+	require.Error(t, s.rebalancer.DeleteIfSurplus(t.Context(), maintenance.NewPlan(s.network.NewPlacer(s.network.IsUnavailable), s.disk.listCopies(chunk.Chunk)[0], layout)))
 	require.Contains(t, c.listFragments(chunk)[holders[1]], stripe.Fragment{})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/stripewriter"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/holding"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -92,7 +93,7 @@ func (s *server) storeFragments(ctx context.Context, fragments []chunkCopy) erro
 		defer cancel()
 		_ = writer.WaitForFragments(ctx, layout.GetWidth())
 		for index, peer := range writer.ListMissing() {
-			s.repairs.missedFragments.addFragment(holding.Copy{Peer: peer, Key: fragments[index].GetKey()}, info)
+			s.repairer.AddMissedFragment(holding.Copy{Peer: peer, Key: fragments[index].GetKey()}, info)
 		}
 		for _, fragment := range fragments {
 			fragment.Buffer.Release()
@@ -179,7 +180,7 @@ func (s *server) rebuildFragments(ctx context.Context, chunk *pb.Chunk, stamp st
 	var sends errgroup.Group
 	for _, target := range targets {
 		sends.Go(func() error {
-			maintainedChunks.WithLabelValues("rebuilt").Inc()
+			maintenance.MaintainedChunks.WithLabelValues("rebuilt").Inc()
 			return s.network.CallUnlessDown(ctx, wan.Route{Location: s.location, Peer: target.Peer, Scope: scopeNode}, func(ctx context.Context) error {
 				return s.storeOnVolume(ctx, target.Peer, fragments[target.Fragment.Index], classRepair)
 			})

@@ -4,8 +4,8 @@
 // A volume knows nothing of files. Callers describe each chunk, and the namespace
 // is consulted only to decide whether a copy may be deleted.
 //
-// stripe_save.go explains the path of a saved byte, rebalance.go repair, drain and conversion, package stripe the erasure code, and
-// package stamp the check that precedes a deletion.
+// This package serves the requests: stripe_save.go explains the path of a saved byte. Package wan has the links and the transfers
+// over them, package maintenance the background tasks, package stripe the erasure code, and package stamp the check that precedes a deletion.
 package volume
 
 import (
@@ -13,7 +13,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +23,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/volume/maintenance"
 	"github.com/tallowmere/shotfs/internal/volume/tracker"
 	"github.com/tallowmere/shotfs/internal/volume/wan"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -48,7 +48,6 @@ type server struct {
 	network     *wan.Network
 	fetcher     *fetcher
 	pushes      *pushState
-	repairs     repairQueue
 	readers     readerCounter
 	tracker     *tracker.Tracker
 	mirrors     *semaphore.Weighted
@@ -70,18 +69,13 @@ type server struct {
 
 	extraVerificationReads *semaphore.Weighted
 
-	moveCount atomic.Uint64 // Of the surplus copies deleted since the start.
-
 	senders        senderGate
 	rebuildMutexes [256]sync.Mutex // By core.ChunkID.GetShard.
 
-	sweeps                    sweepState
-	activeTime, busyTime      core.Progress // See runLoadSamples.
-	lastRebalance             atomic.Pointer[pb.RebalanceRecord]
-	isInventoryChecked        atomic.Bool
-	sweptPolicyRevision       atomic.Uint64
-	bucketSweptPolicyRevision atomic.Uint64
-	surplusCopies             sync.Map // The store.Keys that rebalancing may be about to delete.
+	saveLoad   maintenance.SaveLoad
+	sweeper    *maintenance.Sweeper
+	rebalancer *maintenance.Rebalancer
+	repairer   *maintenance.Repairer
 }
 
 // Run serves the volume node that endpoint identifies until ctx ends.
@@ -92,7 +86,8 @@ func Run(ctx context.Context, endpoint *transport.Endpoint) error {
 	if err != nil {
 		return err
 	}
-	return s.serveRequests(ctx, s.runSweeps, s.runRebalances, s.runConversions, s.runScrubs, s.disk.runWriteProbes, s.runBucketSweeps, s.runLoadSamples)
+	return s.serveRequests(ctx, s.sweeper.RunSweeps, s.sweeper.RunBucketSweeps, s.rebalancer.RunRebalances, s.rebalancer.RunConversions,
+		s.repairer.RunScrubs, s.disk.runWriteProbes, s.sampleSaveLoad)
 }
 
 func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
@@ -147,6 +142,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	s.compareDiskIdentity()
 	s.network.SetClusterVersion(s.disk.store.GetClusterVersion())
 	s.fetcher = newFetcher(s.disk, linkMemory, s.network.GetPieceSize, s.downloadPiece)
+	s.createMaintenanceTasks()
 	return s, nil
 }
 
@@ -155,7 +151,7 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 	ctx, cancel := context.WithCancel(ctx)
 	s.fetcher.lifetime = ctx
 	var tasks sync.WaitGroup
-	for _, task := range append(periodicTasks, s.network.RunHeartbeats, s.network.ReportLosses, s.followSiteState, s.runAdmission, s.runRepairs, s.runIndexMigration, s.runPushCollections) {
+	for _, task := range append(periodicTasks, s.network.RunHeartbeats, s.network.ReportLosses, s.followSiteState, s.runAdmission, s.repairer.RunRepairs, s.rebalancer.RunIndexMigration, s.runPushCollections) {
 		tasks.Go(func() { task(ctx) })
 	}
 	grpcServer := s.endpoint.NewServer(newAccessRules(), transport.WithPrecondition(s.checkDiskAdmission)...)

@@ -1,4 +1,4 @@
-package volume
+package maintenance
 
 import (
 	"context"
@@ -28,8 +28,9 @@ type missedFragment struct {
 	saveTime   time.Time
 }
 
-// addFragment leaves a fragment beyond maxRepairCount to the periodic rebalancing.
-func (m *missedFragmentSet) addFragment(target holding.Copy, info store.Info) {
+// AddMissedFragment schedules the rebuild of target, a fragment of the chunk info. It leaves one beyond maxRepairCount to the periodic rebalancing.
+func (r *Repairer) AddMissedFragment(target holding.Copy, info store.Info) {
+	m := &r.missedFragments
 	if m.count.Load() >= maxRepairCount {
 		return
 	}
@@ -38,16 +39,16 @@ func (m *missedFragmentSet) addFragment(target holding.Copy, info store.Info) {
 	}
 }
 
-func (s *server) runMissedFragmentRebuilds(ctx context.Context) {
+func (r *Repairer) runMissedFragmentRebuilds(ctx context.Context) {
 	for core.Sleep(ctx, repairRetryPause) == nil {
 		var rebuilds errgroup.Group
-		rebuilds.SetLimit(maxConcurrentMoves)
-		for target, missed := range maps.Collect(s.repairs.missedFragments.byTarget.Range) {
+		rebuilds.SetLimit(MaxConcurrentMoves)
+		for target, missed := range maps.Collect(r.missedFragments.byTarget.Range) {
 			rebuilds.Go(func() error {
-				err := s.rebuildMissedFragment(ctx, target.(holding.Copy), missed.(missedFragment))
+				err := r.rebuildMissedFragment(ctx, target.(holding.Copy), missed.(missedFragment))
 				if err == nil {
-					s.repairs.missedFragments.byTarget.Delete(target)
-					s.repairs.missedFragments.count.Add(-1)
+					r.missedFragments.byTarget.Delete(target)
+					r.missedFragments.count.Add(-1)
 				}
 				return err
 			})
@@ -58,22 +59,22 @@ func (s *server) runMissedFragmentRebuilds(ctx context.Context) {
 
 // rebuildMissedFragment keeps the writer's stamp, which protects a chunk that is not committed yet. It returns
 // nil also if the chunk is gone, or is left to rebalancing, which alone can choose another holder.
-func (s *server) rebuildMissedFragment(ctx context.Context, target holding.Copy, missed missedFragment) error {
+func (r *Repairer) rebuildMissedFragment(ctx context.Context, target holding.Copy, missed missedFragment) error {
 	if target.Peer.IsDown() || time.Since(missed.saveTime) > maxSweepPause {
 		return nil
 	}
 	isMissing, err := checkTarget(ctx, target, missed.Info, true)
 	switch {
 	case !isMissing || err != nil:
-	case target.Peer.Node.Site != s.node.Site:
-		err = s.network.CallUnlessDown(ctx, wan.Route{Location: target.Peer.Node.Site.Location(), Peer: target.Peer, Scope: scopeNode}, func(ctx context.Context) error {
+	case target.Peer.Node.Site != r.Node.Site:
+		err = r.Network.CallUnlessDown(ctx, wan.Route{Location: target.Peer.Node.Site.Location(), Peer: target.Peer, Scope: scopeNode}, func(ctx context.Context) error {
 			_, err := target.Peer.Control.RebuildFragments(ctx, &pb.RebuildFragmentsRequest{
 				Chunk: missed.DescribeChunk(), Lease: uint64(missed.Stamp.Lease), FragmentByNode: map[string]uint32{target.Peer.Node.Name: target.Fragment.Pack()},
 			})
 			return err
 		})
 	default:
-		err = s.rebuildFragments(ctx, missed.DescribeChunk(), missed.Stamp, []holding.Copy{target})
+		err = r.restorer.RebuildFragments(ctx, missed.DescribeChunk(), missed.Stamp, []holding.Copy{target})
 	}
 	if core.GetKind(err) == core.KindChunkMissing {
 		return nil

@@ -3,7 +3,7 @@
 // If they differ, the digests of ever older parts of the set confine the difference to its latest chunks. An outage
 // at the peak rate touches nearly every group, so the group alone would exclude little (journal/maintenance-by-digests.md).
 
-package volume
+package maintenance
 
 import (
 	"cmp"
@@ -15,9 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
@@ -28,18 +25,14 @@ import (
 )
 
 const (
-	// minNarrowedCount is the size below which visiting a set costs no more than comparing its parts.
-	minNarrowedCount = 16
+	// MinNarrowedCount is the size below which visiting a set costs no more than comparing its parts.
+	MinNarrowedCount = 16
 	// digestBatchSize bounds the work of one call of GetSetDigests, which may read most copies of each set.
 	digestBatchSize = 512
 )
 
 // narrowingAges are the ages of the chunks that successive comparisons leave out.
 var narrowingAges = [...]time.Duration{2 * time.Minute, 20 * time.Minute, 4 * time.Hour, 2 * 24 * time.Hour, 30 * 24 * time.Hour}
-
-var visitedCopies = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "shotfs_volume_visited_copies_total", Help: "Copies that rebalancing or conversion has compared with their plans.",
-})
 
 // errSiteChanged ends a pass whose order may be outdated. The next one skips what it has completed.
 var errSiteChanged = errors.New("the site has changed during the pass")
@@ -60,31 +53,28 @@ type peerSet struct {
 	store.CopySet
 }
 
-// runIndexMigration indexes by group the copies from before cluster version 5, in half of the committer's time.
-func (s *server) runIndexMigration(ctx context.Context) {
-	for pause := time.Duration(0); !s.disk.store.HasGroupIndex() && core.Sleep(ctx, pause) == nil; {
-		if pause = wan.HeartbeatInterval / 4; !s.disk.store.TracksChanges() || s.disk.store.IsCompactionBehind() {
+// RunIndexMigration indexes by group the copies from before cluster version 5, in half of the committer's time.
+func (r *Rebalancer) RunIndexMigration(ctx context.Context) {
+	for pause := time.Duration(0); !r.Store.HasGroupIndex() && core.Sleep(ctx, pause) == nil; {
+		if pause = wan.HeartbeatInterval / 4; !r.Store.TracksChanges() || r.Store.IsCompactionBehind() {
 			continue
 		}
 		startTime := time.Now()
-		err := s.disk.store.ExtendGroupIndex()
+		err := r.Store.ExtendGroupIndex()
 		if pause = time.Since(startTime); err != nil {
 			pause = repairRetryPause
 		}
-		if err != nil || s.disk.store.HasGroupIndex() {
+		if err != nil || r.Store.HasGroupIndex() {
 			reportPass(ctx, "index_migration", err)
 		}
 	}
 }
 
-// GetSetDigests implements pb.VolumeServer.
-func (s *server) GetSetDigests(_ context.Context, request *pb.SetDigestsRequest) (*pb.SetDigestsResponse, error) {
+// AnswerSetDigests returns the digests in localStore that another volume's Rebalancer has requested.
+func AnswerSetDigests(localStore *store.Store, request *pb.SetDigestsRequest) (*pb.SetDigestsResponse, error) {
 	groups, fragments := request.GetGroups(), request.GetFragments()
 	if len(groups) != len(fragments) {
 		return nil, core.Errorf(core.KindInvalid, "got %d fragments for %d groups", len(fragments), len(groups))
-	}
-	if err := validateCount(len(groups)); err != nil {
-		return nil, err
 	}
 	sets := make([]store.CopySet, len(groups))
 	for index, group := range groups {
@@ -94,7 +84,7 @@ func (s *server) GetSetDigests(_ context.Context, request *pb.SetDigestsRequest)
 		}
 		binary.BigEndian.PutUint16(sets[index].Group[:], uint16(group))
 	}
-	digests, err := s.disk.store.GetDigests(sets, request.GetEnd())
+	digests, err := localStore.GetDigests(sets, request.GetEnd())
 	response := &pb.SetDigestsResponse{}
 	for _, digest := range digests {
 		response.Counts, response.Hashes = append(response.Counts, digest.Count), append(response.Hashes, digest.Hash)
@@ -177,32 +167,32 @@ func getExample(set store.CopySet) store.Info {
 
 // listUnbalancedRanges returns the copies that rebalancing must visit, the least protected first. Its
 // error does not invalidate them: a volume that is not down has failed to answer, and may lack others.
-func (s *server) listUnbalancedRanges(ctx context.Context, digests []store.SetDigest) ([]setRange, error) {
-	placer := s.network.NewPlacer(s.network.IsUnavailable)
+func (r *Rebalancer) listUnbalancedRanges(ctx context.Context, digests []store.SetDigest) ([]setRange, error) {
+	placer := r.Network.NewPlacer(r.Network.IsUnavailable)
 	var surplus, held []setRange
 	for _, digest := range digests {
-		p, r := newPlan(placer, getExample(digest.CopySet), digest.Fragment.Layout), setRange{SetDigest: digest}
-		if s.isSurplus(p) {
-			r.margin = p.layout.GetWidth() - p.layout.GetRequiredCount()
-			surplus = append(surplus, r)
+		p, candidate := NewPlan(placer, getExample(digest.CopySet), digest.Fragment.Layout), setRange{SetDigest: digest}
+		if r.isSurplus(p) {
+			candidate.margin = p.layout.GetWidth() - p.layout.GetRequiredCount()
+			surplus = append(surplus, candidate)
 			continue
 		}
 		for _, target := range p.targets {
-			if s.isOwnCopy(p, target) {
-				r.earlierCount = len(r.others)
+			if r.isOwnCopy(p, target) {
+				candidate.earlierCount = len(candidate.others)
 			} else if !target.Peer.IsDown() {
-				r.others = append(r.others, peerSet{target.Peer, target.GetSet()})
+				candidate.others = append(candidate.others, peerSet{target.Peer, target.GetSet()})
 			}
 		}
-		held = append(held, r)
+		held = append(held, candidate)
 	}
 	answers := queryAllDigests(ctx, held, nil)
 	var whole, narrowed []setRange
-	for _, r := range held {
-		if isUnbalanced, mayBeNarrowed := r.compareWithHolders(answers); isUnbalanced && mayBeNarrowed {
-			narrowed = append(narrowed, r)
+	for _, candidate := range held {
+		if isUnbalanced, mayBeNarrowed := candidate.compareWithHolders(answers); isUnbalanced && mayBeNarrowed {
+			narrowed = append(narrowed, candidate)
 		} else if isUnbalanced {
-			whole = append(whole, r)
+			whole = append(whole, candidate)
 		}
 	}
 	var queryErr error
@@ -211,7 +201,7 @@ func (s *server) listUnbalancedRanges(ctx context.Context, digests []store.SetDi
 			queryErr = err
 		}
 	}
-	ranges := slices.Concat(s.narrowRanges(ctx, narrowed), whole, surplus)
+	ranges := slices.Concat(r.narrowRanges(ctx, narrowed), whole, surplus)
 	// Unmigrated sets stay in the list, so passes that end early must not all start with the same ones.
 	rand.Shuffle(len(ranges), func(a, b int) { ranges[a], ranges[b] = ranges[b], ranges[a] })
 	slices.SortStableFunc(ranges, func(a, b setRange) int { return cmp.Compare(a.margin, b.margin) })
@@ -226,7 +216,7 @@ func (r *setRange) compareWithHolders(answers digestAnswers) (isUnbalanced, mayB
 		return false, false
 	}
 	r.others = slices.DeleteFunc(r.others, answers.hasFailed)
-	r.margin, mayBeNarrowed = 1-r.Fragment.GetRequiredCount(), r.Count >= minNarrowedCount
+	r.margin, mayBeNarrowed = 1-r.Fragment.GetRequiredCount(), r.Count >= MinNarrowedCount
 	for _, other := range r.others {
 		count := answers.digestBySet[other].Count
 		if count >= r.Count {
@@ -239,24 +229,24 @@ func (r *setRange) compareWithHolders(answers digestAnswers) (isUnbalanced, mayB
 }
 
 // narrowRanges sets the start of each of ranges to the latest time before which its holders agree, if it finds one.
-func (s *server) narrowRanges(ctx context.Context, ranges []setRange) (narrowed []setRange) {
+func (r *Rebalancer) narrowRanges(ctx context.Context, ranges []setRange) (narrowed []setRange) {
 	for _, age := range narrowingAges {
 		end, sets := core.GetChunkIDPrefix(time.Now().Add(-age)), make([]store.CopySet, len(ranges))
-		for index, r := range ranges {
-			sets[index] = r.CopySet
+		for index, candidate := range ranges {
+			sets[index] = candidate.CopySet
 		}
-		own, err := s.disk.store.GetDigests(sets, end)
+		own, err := r.Store.GetDigests(sets, end)
 		if err != nil {
 			break
 		}
 		answers := queryAllDigests(ctx, ranges, end)
 		var remaining []setRange
-		for index, r := range ranges {
-			if r.others = slices.DeleteFunc(r.others, func(other peerSet) bool { return answers.isEqual(other, own[index]) }); len(r.others) == 0 {
-				r.start = end
-				narrowed = append(narrowed, r)
+		for index, candidate := range ranges {
+			if candidate.others = slices.DeleteFunc(candidate.others, func(other peerSet) bool { return answers.isEqual(other, own[index]) }); len(candidate.others) == 0 {
+				candidate.start = end
+				narrowed = append(narrowed, candidate)
 			} else {
-				remaining = append(remaining, r)
+				remaining = append(remaining, candidate)
 			}
 		}
 		ranges = remaining
@@ -265,37 +255,47 @@ func (s *server) narrowRanges(ctx context.Context, ranges []setRange) (narrowed 
 }
 
 // listConvertibleRanges returns the sets that may have a copy of another layout than the site's, or on its former holder.
-func (s *server) listConvertibleRanges(_ context.Context, digests []store.SetDigest) (ranges []setRange, _ error) {
-	placer, layout := s.network.NewPlacer(s.network.IsUnavailable), s.getSiteLayout()
+func (r *Rebalancer) listConvertibleRanges(_ context.Context, digests []store.SetDigest) (ranges []setRange, _ error) {
+	placer, layout := r.Network.NewPlacer(r.Network.IsUnavailable), r.layouts.GetSiteLayout()
 	for _, digest := range digests {
-		isConvertible := digest.Fragment.Layout != layout && (digest.Fragment.IsCoded() || digest.LargeCount > 0 && s.endpoint.Config().UsesErasureCoding())
-		if isConvertible || s.network.MayHaveUngroupedChunks() && s.isSurplus(newPlan(placer, getExample(digest.CopySet), digest.Fragment.Layout)) {
+		isConvertible := digest.Fragment.Layout != layout && (digest.Fragment.IsCoded() || digest.LargeCount > 0 && r.Endpoint.Config().UsesErasureCoding())
+		if isConvertible || r.Network.MayHaveUngroupedChunks() && r.isSurplus(NewPlan(placer, getExample(digest.CopySet), digest.Fragment.Layout)) {
 			ranges = append(ranges, setRange{SetDigest: digest})
 		}
 	}
 	return ranges, nil
 }
 
+// ScanUnbalanced passes the copies that rebalancing must visit to visit, in batches, the least protected first.
+func (r *Rebalancer) ScanUnbalanced(ctx context.Context, visit func([]store.Info) error) error {
+	return r.scanSelected(ctx, r.listUnbalancedRanges, visit)
+}
+
+// scanConvertible is ScanUnbalanced for conversion.
+func (r *Rebalancer) scanConvertible(ctx context.Context, visit func([]store.Info) error) error {
+	return r.scanSelected(ctx, r.listConvertibleRanges, visit)
+}
+
 // rangeSelector returns the ranges that a pass visits, in order, even with an error.
 type rangeSelector func(context.Context, []store.SetDigest) ([]setRange, error)
 
 // scanSelected is scanInventory for the copies that selectRanges selects, or for all until the store has its index by group.
-func (s *server) scanSelected(ctx context.Context, selectRanges rangeSelector, visit func([]store.Info) error) error {
-	if !s.disk.store.HasGroupIndex() || !s.network.UsesGroups() {
-		return s.scanInventory(ctx, nil, visit)
+func (r *Rebalancer) scanSelected(ctx context.Context, selectRanges rangeSelector, visit func([]store.Info) error) error {
+	if !r.Store.HasGroupIndex() || !r.Network.UsesGroups() {
+		return r.scanInventory(ctx, nil, visit)
 	}
-	fingerprint := s.getSiteFingerprint()
-	digests, err := s.disk.store.ListDigests()
+	fingerprint := r.getSiteFingerprint()
+	digests, err := r.Store.ListDigests()
 	if err != nil {
 		return err
 	}
 	ranges, selectErr := selectRanges(ctx, digests)
 	for len(ranges) > 0 && ctx.Err() == nil {
 		var infos []store.Info
-		if infos, ranges, err = s.takeBatch(ranges); err == nil && len(infos) > 0 {
+		if infos, ranges, err = r.takeBatch(ranges); err == nil && len(infos) > 0 {
 			err = visit(infos)
 		}
-		if err == nil && len(ranges) > 0 && s.getSiteFingerprint() != fingerprint {
+		if err == nil && len(ranges) > 0 && r.getSiteFingerprint() != fingerprint {
 			err = errSiteChanged
 		}
 		if err != nil {
@@ -305,11 +305,11 @@ func (s *server) scanSelected(ctx context.Context, selectRanges rangeSelector, v
 	return cmp.Or(ctx.Err(), selectErr)
 }
 
-// takeBatch returns the first sweepBatchSize copies of ranges, and the ranges of the others.
-func (s *server) takeBatch(ranges []setRange) (infos []store.Info, remaining []setRange, err error) {
+// takeBatch returns the first BatchSize copies of ranges, and the ranges of the others.
+func (r *Rebalancer) takeBatch(ranges []setRange) (infos []store.Info, remaining []setRange, err error) {
 	for len(ranges) > 0 {
-		limit := sweepBatchSize - len(infos)
-		listed, err := s.disk.store.ListSet(ranges[0].CopySet, ranges[0].start, limit+1)
+		limit := BatchSize - len(infos)
+		listed, err := r.Store.ListSet(ranges[0].CopySet, ranges[0].start, limit+1)
 		if err != nil {
 			return nil, nil, err
 		}

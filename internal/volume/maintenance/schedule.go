@@ -1,14 +1,11 @@
-package volume
+package maintenance
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
@@ -16,6 +13,9 @@ import (
 )
 
 const (
+	// BatchSize is the number of copies that a periodic task holds in memory.
+	BatchSize = 1024
+
 	// A complete pass is followed by a pause of sweepPauseFactor times its duration,
 	// within these bounds, unless the site changes. A failed one is retried sooner.
 	sweepPauseFactor = 50
@@ -28,18 +28,17 @@ const (
 	maxResumptionPause = time.Minute
 )
 
-// repeatPass calls runPass at the start, whenever getSiteFingerprint changes, and periodically.
-// With movesCopies, runPass exchanges copies with the same pass of the site's other volumes.
-func (s *server) repeatPass(ctx context.Context, task string, movesCopies bool, runPass func(context.Context) error) {
-	s.repeatPassOnChange(ctx, task, movesCopies, s.getSiteFingerprint, runPass)
-}
-
-// repeatPassOnChange is repeatPass for any fingerprint.
-func (s *server) repeatPassOnChange(ctx context.Context, task string, movesCopies bool, getFingerprint func() uint64, runPass func(context.Context) error) {
+// repeatPass calls runPass at the start, whenever getFingerprint changes, and periodically.
+// mover is nil unless runPass exchanges copies with the same pass of the site's other volumes.
+func (v *Volume) repeatPass(ctx context.Context, task string, mover *Rebalancer, getFingerprint func() uint64, runPass func(context.Context) error) {
+	movesCopies, getMoveCount := mover != nil, func() uint64 { return 0 }
+	if movesCopies {
+		getMoveCount = mover.moveCount.Load
+	}
 	schedule := passSchedule{movesCopies: movesCopies}
 	core.RunPeriodically(ctx, wan.HeartbeatInterval/2, func() {
-		start, fingerprint, moveCount := time.Now(), getFingerprint(), s.moveCount.Load()
-		if s.network.GetSiteState() == nil || !schedule.isDue(fingerprint) || movesCopies && s.isBusy() && schedule.mayWait(fingerprint) {
+		start, fingerprint, moveCount := time.Now(), getFingerprint(), getMoveCount()
+		if v.Network.GetSiteState() == nil || !schedule.isDue(fingerprint) || movesCopies && mover.load.isBusy() && schedule.mayWait(fingerprint) {
 			return
 		}
 		err := runPass(ctx)
@@ -47,14 +46,14 @@ func (s *server) repeatPassOnChange(ctx context.Context, task string, movesCopie
 			reportPass(ctx, task, err)
 		}
 		duration := time.Since(start)
-		if movesCopies && s.disk.store.HasGroupIndex() && (err != nil || s.moveCount.Load() != moveCount) {
+		if movesCopies && v.Store.HasGroupIndex() && (err != nil || getMoveCount() != moveCount) {
 			duration = min(duration, maxResumptionPause)
 		}
 		if isFirst := schedule.nextTime.IsZero(); movesCopies && err == nil || isFirst {
 			// Time that the pass spent waiting for other volumes, or for a site that is starting, is no cost. A surplus copy may arrive during the pause.
-			duration = min(duration, time.Duration(s.disk.store.GetUsage().ChunkCount)*(time.Second/balancedScanRate))
+			duration = min(duration, time.Duration(v.Store.GetUsage().ChunkCount)*(time.Second/balancedScanRate))
 		}
-		schedule.recordPass(fingerprint, duration, s.moveCount.Load() != moveCount, err)
+		schedule.recordPass(fingerprint, duration, getMoveCount() != moveCount, err)
 	})
 }
 
@@ -79,7 +78,7 @@ func (p *passSchedule) mayWait(fingerprint uint64) bool {
 func (p *passSchedule) recordPass(fingerprint uint64, duration time.Duration, hasMoved bool, err error) {
 	pause := min(max(sweepPauseFactor*duration, minSweepPause), maxSweepPause)
 	switch {
-	case errors.Is(err, errDeletionRefused) || errors.Is(err, errOtherMovePending): // A refusal can last for days, and a postponement for hours.
+	case errors.Is(err, ErrDeletionRefused) || errors.Is(err, errOtherMovePending): // A refusal can last for days, and a postponement for hours.
 		pause = min(max(sweepPauseFactor*duration, sweepRetryPause), maxRefusedSweepPause)
 	case err != nil:
 		pause = max(duration, sweepRetryPause)
@@ -100,31 +99,15 @@ func reportPass(ctx context.Context, task string, err error) {
 	}
 }
 
-// getPolicyFingerprint changes with a residency rule and with the set of sites.
-func (s *server) getPolicyFingerprint() uint64 {
-	return xxhash.Sum64String(fmt.Sprint(s.network.GetSiteState().GetPolicy().GetResidencyRevision(), s.network.GetRemoteLocations()))
-}
-
-// getSiteFingerprint changes with a node's state or layout, the set of volumes,
-// and when a volume restarts, which may be with another disk, or is considered lost.
-func (s *server) getSiteFingerprint() uint64 {
-	hash, state := xxhash.New(), s.network.GetSiteState()
-	fmt.Fprintln(hash, state.GetNodeStates(), s.disk.store.HasGroupIndex(), s.getSaveLayout(core.MaxChunkSize), s.network.UsesGroups())
-	for _, peer := range s.network.List(s.node.Site) {
-		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.GetStatus().GetStripeLayout(), peer.GetStatus().GetUsesPlacementGroups(), peer.IsDown(), s.network.IsLost(peer))
-	}
-	return hash.Sum64()
-}
-
 // scanInventory passes every durable copy to visit, in batches. It stops at the first error.
-func (s *server) scanInventory(ctx context.Context, after []byte, visit func([]store.Info) error) error {
-	return scanPages(ctx, s.disk.store.List, after, visit)
+func (v *Volume) scanInventory(ctx context.Context, after []byte, visit func([]store.Info) error) error {
+	return scanPages(ctx, v.Store.List, after, visit)
 }
 
 // scanPages is scanInventory for the copies that listPage returns.
 func scanPages(ctx context.Context, listPage func(after []byte, limit int) ([]store.Info, error), after []byte, visit func([]store.Info) error) error {
 	for ctx.Err() == nil {
-		infos, err := listPage(after, sweepBatchSize)
+		infos, err := listPage(after, BatchSize)
 		if err != nil || len(infos) == 0 {
 			return err
 		}
