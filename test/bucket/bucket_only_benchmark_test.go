@@ -18,25 +18,36 @@ import (
 var (
 	tinyFileCount = flag.Int("tiny-files", 1_000_000, "number of files of 64 bytes in BenchmarkArchive")
 	frameCount    = flag.Int("frames", 200, "number of files of 13 MB in BenchmarkArchive")
+	ownerCount    = flag.Int("owners", 1, "number of sites that write, own and archive a part of the show in BenchmarkArchive")
 )
 
-// createShow writes one directory of files, and copies it until the show has fileCount.
-func createShow(b *testing.B, c *harness.Cluster, fileCount, size int) {
+// createShow writes one directory of files at each of ownerSites, and copies it there until the show has fileCount.
+func createShow(b *testing.B, c *harness.Cluster, ownerSites []string, fileCount, size int) {
 	const maxDirectorySize = 1000
-	require.NoError(b, os.MkdirAll(c.GetPath("lon", "show/0"), 0o755))
+	directoryCount := max(1, fileCount/maxDirectorySize)
+	ownerSites = ownerSites[:min(len(ownerSites), directoryCount)]
+	require.NoError(b, os.Mkdir(c.GetPath("lon", "show"), 0o755))
 	var writes, copies errgroup.Group
-	writes.SetLimit(32)
-	copies.SetLimit(8)
+	writes.SetLimit(32 * len(ownerSites))
+	copies.SetLimit(8 * len(ownerSites))
+	for _, site := range ownerSites {
+		c.Run(b, "sync", c.GetPath(site, "."))
+		require.NoError(b, os.MkdirAll(c.GetPath(site, "show/"+site+"/0"), 0o755))
+	}
 	for index := range min(fileCount, maxDirectorySize) {
-		writes.Go(func() error {
-			return os.WriteFile(c.GetPath("lon", fmt.Sprintf("show/0/%d.exr", index)), coretest.GenerateData(size), 0o644)
-		})
+		for _, site := range ownerSites {
+			writes.Go(func() error {
+				return os.WriteFile(c.GetPath(site, fmt.Sprintf("show/%s/0/%d.exr", site, index)), coretest.GenerateData(size), 0o644)
+			})
+		}
 	}
 	require.NoError(b, writes.Wait())
-	for index := 1; index < fileCount/maxDirectorySize; index++ {
-		copies.Go(c.NewCommand(b, "cp", c.GetPath("lon", "show/0"), c.GetPath("lon", fmt.Sprint("show/", index))).Run)
+	for index := len(ownerSites); index < directoryCount; index++ {
+		site := ownerSites[index%len(ownerSites)]
+		copies.Go(c.NewCommand(b, "cp", c.GetPath(site, "show/"+site+"/0"), c.GetPath(site, fmt.Sprintf("show/%s/%d", site, index))).Run)
 	}
 	require.NoError(b, copies.Wait())
+	c.Run(b, "sync", c.GetPath("lon", "show"))
 }
 
 // BenchmarkArchive logs how long a show takes to move to the bucket and back, on six sites.
@@ -55,22 +66,26 @@ func BenchmarkArchive(b *testing.B) {
 			measurePolicy := func(phase string, rules ...string) {
 				measure(phase, func() {
 					c.Run(b, "policy", "apply", harness.WritePolicy(b, rules...))
+					startTime := time.Now()
 					// Unlike `wait`, the totals need no scan, whose pauses would be part of the result.
 					for isRecall := len(rules) > 1; ; time.Sleep(500 * time.Millisecond) {
 						var report diskUsage
 						c.RunJSON(b, &report, "du", c.GetPath("lon", "show"))
+						if testing.Verbose() {
+							fmt.Printf("%s after %.0f s: %d files archived\n", phase, time.Since(startTime).Seconds(), report.Archived.Files)
+						}
 						if isRecall && report.Archived.Bytes == 0 || !isRecall && report.Archived.Bytes == show.fileCount*show.size {
 							return
 						}
 					}
 				})
 			}
-			measure("create", func() { createShow(b, c, show.fileCount, show.size) })
+			measure("create", func() { createShow(b, c, topology.Sites[:*ownerCount], show.fileCount, show.size) })
 			measure("plan", func() { c.Run(b, "policy", "plan", harness.WritePolicy(b, archiveRule)) })
 			measurePolicy("archive", archiveRule)
 			measure("du", func() { c.Run(b, "du", c.GetPath("lon", "show")) })
 			measure("read one file at van", func() {
-				_, err := os.ReadFile(c.GetPath("van", "show/0/0.exr"))
+				_, err := os.ReadFile(c.GetPath("van", "show/lon/0/0.exr"))
 				require.NoError(b, err)
 			})
 			measurePolicy("recall to mtl", archiveRule, "match: /show/**, place_on: mtl")
