@@ -163,7 +163,7 @@ linters:
         # The jobs of a client reach it only through their own interfaces, and each other not at all.
         fsclient-jobs:
           list-mode: lax
-          files: ["${base-path}/internal/fsclient/{locks,readahead}/*.go", "!$test"]
+          files: ["${base-path}/internal/fsclient/{failedsave,locks,readahead}/*.go", "!$test"]
           deny: [{pkg: github.com/tallowmere/shotfs/internal/fsclient, desc: only package fsclient connects the jobs of a client}]
           allow:
             - github.com/tallowmere/shotfs/internal/fsclient/chunkcache

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/tools/console"
@@ -101,7 +101,7 @@ func collectFailedSaves(ctx context.Context, located *mountcontrol.Path, shouldR
 		if path.IsAbs(save.Path) && !located.Contains(save.Path) { // A mount without meta nodes knows only the name.
 			continue
 		}
-		if shouldRetry && save.Retry != fsclient.RetryNever {
+		if shouldRetry && save.Retry != failedsave.RetryNever {
 			request := &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_RETRY_SAVE, SaveId: save.ID}
 			_, err := mountcontrol.Call(ctx, located.Directory, request)
 			if err == nil {
@@ -113,7 +113,7 @@ func collectFailedSaves(ctx context.Context, located *mountcontrol.Path, shouldR
 			}
 			save.Error = err.Error()
 			if !pendingsave.IsTransient(err) {
-				save.Retry = fsclient.RetryManual
+				save.Retry = failedsave.RetryManual
 			}
 		}
 		report.FailedSaves = append(report.FailedSaves, save)

@@ -1,17 +1,7 @@
 package fsclient
 
 import (
-	"context"
 	"errors"
-	"slices"
-
-	"github.com/tallowmere/shotfs/proto/pb"
-)
-
-// A farm kills tasks all day, so only the latest abandoned files are kept.
-const (
-	maxAbandonedCount = 100
-	maxAbandonedSize  = 1 << 30
 )
 
 var errAbandoned = errors.New("the writer was killed or failed before it closed the file; the previous version remains")
@@ -38,28 +28,11 @@ func (f *File) Abandon() {
 	f.publishState()
 	ctx, store, state := f.client.lifetime, &f.client.failedSaves, f.sealDraft().state
 	f.describeFailure(ctx, state, errAbandoned)
-	state.IsAbandoned, state.RetryPolicy, state.DataSize = true, pb.RetryPolicy_RETRY_POLICY_NEVER, f.content.GetExportSize()
-	if state.GetDataSize() > maxAbandonedSize {
-		state.Commit, state.DataSize = nil, 0
-	}
-	store.keepBytes(ctx, store.addSave(state), f.content.Export)
-	store.trimAbandonedSaves(ctx)
+	store.KeepAbandonedSave(ctx, state, f.content.GetExportSize(), f.content.Export)
 }
 
 func (f *File) cancelAbandonedReservation() {
 	f.lock()
 	defer f.unlock()
 	f.cancelReservation(f.client.lifetime)
-}
-
-func (s *failedSaveStore) trimAbandonedSaves(ctx context.Context) {
-	var totalSize uint64
-	saves := s.listSaves((*pb.PendingSave).GetIsAbandoned)
-	for index, failed := range slices.Backward(saves) {
-		totalSize += failed.state.Load().GetDataSize()
-		if (len(saves)-index > maxAbandonedCount || totalSize > maxAbandonedSize) && failed.lock(ctx) == nil {
-			logUpdateError(s.removeSave(failed, nil))
-			failed.unlock()
-		}
-	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core/machine"
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/fanout"
 	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
@@ -86,7 +87,8 @@ type Client struct {
 	reader       *fanout.Reader
 	fanoutServer *fanout.Server // Nil without Options.Fanout.
 	buffers      *content.Pool
-	failedSaves  failedSaveStore
+	failedSaves  failedsave.Store
+	retrier      *failedsave.Retrier
 	pins         metaclient.PinSet
 	entries      *EntryCache // Nil without StartEntryCache.
 	drafts       draftTable
@@ -102,7 +104,7 @@ type Client struct {
 	mergeFailureTime atomic.Pointer[time.Time]
 	verifications    *verificationCache
 	acknowledgements acknowledgementQueue
-	retrier          sync.WaitGroup // Of retryAutomatically.
+	retryLoop        sync.WaitGroup // Of Retrier.RetryAutomatically.
 
 	unsynced         unsyncedTable
 	hasUnsyncedTimer atomic.Bool // A call of expireUnsyncedChanges is scheduled.
@@ -145,9 +147,10 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 	c.verifications = newVerificationCache()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.locks = locks.NewTable(c.lifetime, c.getLease)
+	c.retrier = failedsave.NewRetrier(&c.failedSaves, storedSaveRunner{c})
 	c.meta = metaclient.New(metaEndpoint, options.Site, metaclient.Options{
 		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,
-		SummarizeFailedSaves: c.summarizeFailedSaves, WaitsForSaveTimeout: true,
+		SummarizeFailedSaves: c.failedSaves.SummarizeSaves, WaitsForSaveTimeout: true,
 	})
 	c.meta.DetectOutages(c.volumes.DetectOutages(c.lifetime))
 	err := c.openStorage()
@@ -158,7 +161,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 		return nil, errors.Join(err, c.Close())
 	}
 	if options.RetriesFailedSaves {
-		c.retrier.Go(c.retryAutomatically)
+		c.retryLoop.Go(func() { c.retrier.RetryAutomatically(c.lifetime) })
 	}
 	return c, nil
 }
@@ -170,8 +173,8 @@ func (c *Client) openStorage() (err error) {
 		if err != nil {
 			return err
 		}
-		c.failedSaves.retryWrite = func(write func() error) error { return c.cache.RetryWithEviction(write) }
-		if err := c.failedSaves.loadRecords(filepath.Join(directory, "failed-saves")); err != nil {
+		retryWrite := func(write func() error) error { return c.cache.RetryWithEviction(write) }
+		if err := c.failedSaves.LoadRecords(filepath.Join(directory, "failed-saves"), retryWrite); err != nil {
 			return err
 		}
 		cacheOptions.Directory = filepath.Join(directory, "chunks-v1")
@@ -222,7 +225,7 @@ func lockDirectory(directory string) (*os.File, error) {
 // Close ends the lease. Uncommitted writes of files that are still open are lost.
 func (c *Client) Close() (err error) {
 	c.cancel()
-	c.retrier.Wait()
+	c.retryLoop.Wait()
 	if lease := c.lease.Load(); lease != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), endLeaseTimeout)
 		defer cancel()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/failpoint"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
@@ -67,7 +68,7 @@ func (f *File) commitDraft(ctx context.Context) error {
 }
 
 // attemptCommit returns nil on success. Otherwise it sets commitError, and returns the argument of keepFailedSave.
-func (f *File) attemptCommit(ctx context.Context) *failedSave {
+func (f *File) attemptCommit(ctx context.Context) *failedsave.Save {
 	f.compactGrownContent(ctx)
 	startTime, attempt := time.Now(), f.sealDraft()
 	if err := f.runSave(ctx, attempt); err != nil {
@@ -122,7 +123,7 @@ func (f *File) runSave(ctx context.Context, attempt *save) error {
 	}
 	f.removeCoveredSaves(isRewritten)
 	f.truncateOlderDrafts()
-	f.client.failedSaves.markSuperseded(f.link, attempt.state.GetSequence(), replacedSize)
+	f.client.failedSaves.MarkSuperseded(core.Link(f.link), attempt.state.GetSequence(), replacedSize)
 	f.wasLockHeld = false
 	return nil
 }

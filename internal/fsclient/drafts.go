@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -29,7 +30,7 @@ type draftState struct {
 
 	committedChangeTime int64
 	pendingAttributes   *pb.AttributeChange
-	failedSave          *failedSave // The one that has all uncommitted changes, or nil.
+	failedSave          *failedsave.Save // The one that has all uncommitted changes, or nil.
 }
 
 // draftTable indexes a client's drafts. Lock order: File.mutex, then mutex.
@@ -126,7 +127,7 @@ func (t *draftTable) listUnnamed(directory core.InodeID) multimap[string] {
 
 // hidesEntry reports whether lookups show f, in state, instead of committed, which may be nil.
 func (f *File) hidesEntry(state *draftState, committed *Entry) bool {
-	if isRetriedOrDiscarded := state.failedSave != nil && state.failedSave.isRemoved.Load(); f.truncation.isTruncated() || committed != nil && isRetriedOrDiscarded {
+	if isRetriedOrDiscarded := state.failedSave != nil && state.failedSave.IsRemoved(); f.truncation.isTruncated() || committed != nil && isRetriedOrDiscarded {
 		return false
 	}
 	return committed == nil || state.isDirty && (state.isNamed || state.replacesContent) && !f.isBehind(state, committed)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -43,7 +44,7 @@ func (f *File) describeFailure(ctx context.Context, state *pb.PendingSave, cause
 }
 
 // recordFailure lists a failed save and sets commitError. The caller must pass the result to keepFailedSave.
-func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause error) *failedSave {
+func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause error) *failedsave.Save {
 	f.describeFailure(ctx, state, cause)
 	if f.checkLocks(f.client.lease.Load()) != nil || f.canMerge() {
 		state.Commit.BaseVersionId = f.contentVersionID // A retry must not undo the work of another lock holder.
@@ -55,7 +56,7 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 	state.DependsOnBase = f.content.IsRewritten() && (f.wasLockHeld || f.canMerge() || (f.base != nil && !f.options.Truncate))
 	// The version of an earlier merge has other clients' ranges, which this content lacks.
 	if count := len(f.failedSaves); count > 0 && !f.canMerge() {
-		state.PreviousVersionId = f.failedSaves[count-1].state.Load().GetCommit().GetVersion().GetId()
+		state.PreviousVersionId = f.failedSaves[count-1].GetState().GetCommit().GetVersion().GetId()
 	}
 	if f.unkeptSave != nil && f.content.IsRewritten() && !f.canMerge() {
 		state.IncludedSave = proto.CloneOf(f.unkeptSave.state)
@@ -67,22 +68,22 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 	failedSaveCount.Inc()
 	f.guard.RecordFailedSave(f.ranges.changes.written, f.ranges.changes.keptSize)
 	f.commitError = fmt.Errorf("save %q: %w", state.GetPath(), cause)
-	failed := f.client.failedSaves.addSave(state)
+	failed := f.client.failedSaves.AddSave(state)
 	if !f.content.IsRewritten() && f.content.IsChanged() {
-		f.failedAppends.addSave(failed)
+		f.failedAppends.AddSave(failed)
 	}
 	return failed
 }
 
 // keepFailedSave stores the bytes of the commit that failed.
-func (f *File) keepFailedSave(ctx context.Context, failed *failedSave) {
-	state := proto.CloneOf(failed.state.Load())
+func (f *File) keepFailedSave(ctx context.Context, failed *failedsave.Save) {
+	state := proto.CloneOf(failed.GetState())
 	f.repeatUnkeptContent() // failed may have the appends that followed it.
 	if f.unkeptSave != nil && !f.content.IsRewritten() && !f.keepUnkeptSave(ctx, state) {
 		state.Commit = nil
-		failed.state.Store(state)
+		failed.SetState(state)
 	}
-	if f.client.failedSaves.keepBytes(ctx, failed, f.content.Export) {
+	if f.client.failedSaves.KeepBytes(ctx, failed, f.content.Export) {
 		f.content.Seal()
 		f.isCreationInDoubt = f.isCreationInDoubt || pendingsave.GetOutcome(state) == pendingsave.Unknown
 		f.removeReplacedSave(failed)
@@ -101,9 +102,9 @@ func (f *File) keepUnkeptSave(ctx context.Context, next *pb.PendingSave) bool {
 	if state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE { // An extension. See joinsSuffix.
 		state.Commit.Mode = pb.CommitMode_COMMIT_MODE_APPEND
 	}
-	failed := store.addSave(state)
+	failed := store.AddSave(state)
 	f.failedSaves = append(f.failedSaves, failed)
-	isKept := store.keepBytes(ctx, failed, func(ctx context.Context, output io.WriterAt) (*pb.Version, error) {
+	isKept := store.KeepBytes(ctx, failed, func(ctx context.Context, output io.WriterAt) (*pb.Version, error) {
 		return f.content.ExportSealed(ctx, output, unkept.suffixOffset)
 	})
 	if isKept {
@@ -114,19 +115,9 @@ func (f *File) keepUnkeptSave(ctx context.Context, next *pb.PendingSave) bool {
 
 // removeReplacedSave keeps repeated fsyncs of one file from storing a copy each. The previous
 // save stays if it may be committed, or if the failed save of another file may depend on it.
-func (f *File) removeReplacedSave(latest *failedSave) {
+func (f *File) removeReplacedSave(latest *failedsave.Save) {
 	if len(f.failedSaves) == 0 || !f.content.IsRewritten() {
 		return
 	}
-	store, previous := &f.client.failedSaves, f.failedSaves[len(f.failedSaves)-1]
-	next := store.findSave(func(other *failedSave) bool {
-		return other.state.Load().GetSequence() > previous.state.Load().GetSequence()
-	})
-	if next == latest && previous.exclusive.TryAcquire(1) {
-		defer previous.unlock()
-		if pendingsave.GetOutcome(previous.state.Load()) == pendingsave.Rejected {
-			previous.isCovered.Store(true)
-			logUpdateError(store.removeSave(previous, nil))
-		}
-	}
+	f.client.failedSaves.RemoveReplacedSave(f.failedSaves[len(f.failedSaves)-1], latest)
 }

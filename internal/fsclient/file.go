@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/fsclient/readahead"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
@@ -33,7 +34,7 @@ type File struct {
 
 	openedInode   uint64
 	writers       writerList
-	failedAppends failedAppendList
+	failedAppends failedsave.AppendList
 	truncation    truncationState
 	observedInode atomic.Pointer[pb.Inode] // See observeAttributes.
 	rebaseCount   atomic.Uint64
@@ -90,7 +91,7 @@ type File struct {
 	// commitError is the result of every commit until the next write, or until a retry succeeds.
 	commitError error
 	// failedSaves and unkeptSave are the saves of this File that precede its next one.
-	failedSaves []*failedSave
+	failedSaves []*failedsave.Save
 	unkeptSave  *unkeptSave
 	// wasLockHeld means that this client held a lock, on any file, during an uncommitted write.
 	wasLockHeld bool
@@ -198,7 +199,7 @@ func (f *File) getEntry(state *draftState) *Entry {
 }
 
 // getWholeFailedSave returns the failed save that has all uncommitted changes, or nil.
-func (f *File) getWholeFailedSave() *failedSave {
+func (f *File) getWholeFailedSave() *failedsave.Save {
 	if f.commitError == nil || len(f.failedSaves) == 0 {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/locks"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 )
@@ -83,8 +84,8 @@ func (f *File) getReplacedSize() uint64 {
 
 // hasSealedAppend reports whether a save of the whole file must have the bytes of an earlier, uncommitted append.
 func (f *File) hasSealedAppend() bool {
-	return f.unkeptSave != nil || slices.ContainsFunc(f.failedSaves, func(failed *failedSave) bool {
-		return failed.state.Load().GetCommit().GetVersion().GetSize() > 0
+	return f.unkeptSave != nil || slices.ContainsFunc(f.failedSaves, func(failed *failedsave.Save) bool {
+		return failed.GetState().GetCommit().GetVersion().GetSize() > 0
 	})
 }
 

@@ -11,16 +11,11 @@ import (
 )
 
 // Link is a name in a directory.
-type Link struct {
-	Parent core.InodeID
-	Name   string
-}
+type Link core.Link
 
-func (l Link) encode() *pb.Link { return &pb.Link{Parent: uint64(l.Parent), Name: []byte(l.Name)} }
+func (l Link) encode() *pb.Link { return core.Link(l).Encode() }
 
-func decodeLink(link *pb.Link) Link {
-	return Link{Parent: core.InodeID(link.GetParent()), Name: string(link.GetName())}
-}
+func decodeLink(link *pb.Link) Link { return Link(core.DecodeLink(link)) }
 
 func (l Link) newLookupQuery() *pb.Query { return metaclient.NewLookupQuery(l.Parent, l.Name) }
 

@@ -58,7 +58,7 @@ func (c *Client) CreateLink(ctx context.Context, id core.InodeID, link Link) (*E
 
 // checkLinkSource is CheckRename for each name of a file.
 func (c *Client) checkLinkSource(ctx context.Context, id core.InodeID) error {
-	blocking := c.failedSaves.listSaves((*pb.PendingSave).GetBlocksRename)
+	blocking := c.failedSaves.ListSaves((*pb.PendingSave).GetBlocksRename)
 	if len(blocking) == 0 {
 		return nil
 	}
@@ -67,12 +67,12 @@ func (c *Client) checkLinkSource(ctx context.Context, id core.InodeID) error {
 		return err
 	}
 	for _, failed := range blocking {
-		link := decodeLink(failed.state.Load().GetLink())
+		link := decodeLink(failed.GetState().GetLink())
 		if !slices.ContainsFunc(answer.GetPaths(), func(sourcePath []byte) bool { return bytes.HasSuffix(sourcePath, []byte("/"+link.Name)) }) {
 			continue
 		}
 		if entry, err := c.queryEntry(ctx, link, link.newLookupQuery()); err == nil && entry.ID() == id {
-			return c.failedSaves.checkRename(link)
+			return c.failedSaves.CheckRename(core.Link(link))
 		} else if err != nil && !core.IsNotFound(err) {
 			return err
 		}
@@ -102,7 +102,7 @@ func (c *Client) createName(ctx context.Context, link Link, mutation *pb.Mutatio
 	if err != nil {
 		return nil, err
 	}
-	c.failedSaves.markSuperseded(link, math.MaxUint64, math.MaxUint64)
+	c.failedSaves.MarkSuperseded(core.Link(link), math.MaxUint64, math.MaxUint64)
 	return &Entry{Link: link, Inode: result.GetInode()}, nil
 }
 
@@ -223,7 +223,7 @@ func (c *Client) RemoveExpectedInode(ctx context.Context, link Link, isDirectory
 
 // markUnlinked records that a name no longer refers to its drafts, which must be locked.
 func (c *Client) markUnlinked(ctx context.Context, state nameState) {
-	c.failedSaves.markUnlinked(state.link)
+	c.failedSaves.MarkUnlinked(core.Link(state.link))
 	for _, file := range state.drafts {
 		file.cancelReservation(ctx)
 		file.isUnlinked, file.inode.LinkCount = true, max(file.inode.GetLinkCount(), 1)-1
@@ -273,7 +273,7 @@ func (c *Client) prepareMove(ctx context.Context, moved nameState, destinationPa
 	if err := syncFiles(ctx, moved.drafts); err != nil {
 		return err
 	}
-	if err := c.failedSaves.checkRename(moved.link); err != nil {
+	if err := c.failedSaves.CheckRename(core.Link(moved.link)); err != nil {
 		return err
 	}
 	return c.upgradeDurability(ctx, moved, destinationPath)

@@ -66,8 +66,8 @@ func (c *Client) mayHoldExcludedFiles(ctx context.Context) bool {
 			links = append(links, state.entry.Link)
 		}
 	}
-	for _, failed := range c.failedSaves.listSaves(func(state *pb.PendingSave) bool { return state.GetCommit() != nil }) {
-		state := failed.state.Load()
+	for _, failed := range c.failedSaves.ListSaves(func(state *pb.PendingSave) bool { return state.GetCommit() != nil }) {
+		state := failed.GetState()
 		if isExcluded(string(state.GetPath())) {
 			return true
 		}

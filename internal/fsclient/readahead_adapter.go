@@ -37,7 +37,7 @@ func (f *File) DeclineReadAround(offset, length int64, isPageFault func() bool) 
 }
 
 func (e *Entry) toReadAheadFile() readahead.File {
-	return readahead.File{Link: readahead.Link(e.Link), Inode: e.Inode, Allowed: e.allowed, Index: e.index}
+	return readahead.File{Link: core.Link(e.Link), Inode: e.Inode, Allowed: e.allowed, Index: e.index}
 }
 
 func convertReadAheadFile(file readahead.File) *Entry {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -164,8 +165,8 @@ func writeFormat1Save(t *testing.T, cacheDirectory, name string, inode *pb.Inode
 	require.NoError(t, err)
 	directory := filepath.Join(cacheDirectory, "failed-saves", name)
 	require.NoError(t, os.MkdirAll(directory, 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, recordFileName), encoded, 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, dataFileName), []byte("line"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "record"), encoded, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "data"), []byte("line"), 0o600))
 }
 
 func TestFormat1SaveInDoubtIsRetriedOnlyOnItsBaseVersion(t *testing.T) {
@@ -186,7 +187,7 @@ func TestFormat1SaveInDoubtIsRetriedOnlyOnItsBaseVersion(t *testing.T) {
 
 func TestAbandonedFilesAreKeptWithinABoundAndNeverRetried(t *testing.T) {
 	f := newFixture(t)
-	for index := range maxAbandonedCount + 1 {
+	for index := range failedsave.MaxAbandonedCount + 1 {
 		file, err := f.writer.Create(t.Context(), getRootLink("frame"), nil, OpenOptions{})
 		require.NoError(t, err)
 		require.NoError(t, file.WriteAt(t.Context(), fmt.Append(nil, index), 0))
@@ -194,7 +195,7 @@ func TestAbandonedFilesAreKeptWithinABoundAndNeverRetried(t *testing.T) {
 		require.NoError(t, file.Close(t.Context()))
 	}
 	failures := f.writer.ListFailedSaves()
-	require.Len(t, failures, maxAbandonedCount)
+	require.Len(t, failures, failedsave.MaxAbandonedCount)
 	kept, err := os.ReadFile(failures[0].DataPath)
 	require.NoError(t, err)
 	require.Equal(t, "1", string(kept))

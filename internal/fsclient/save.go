@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/failpoint"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -54,7 +55,7 @@ type save struct {
 	// checkLease, if set, may forbid a commit under the given lease.
 	checkLease func(*metaclient.Lease) error
 	// stored is set for a retry. It supplies content, and receives state before each send.
-	stored *failedSave
+	stored *failedsave.Save
 	// keepsContent is set for a rewrite of the current version, which confirms the chunks that it reuses without reading them.
 	keepsContent bool
 	// beforeChunkMerge, if set, decides whether an append merges chunks of version.
@@ -72,7 +73,7 @@ type save struct {
 func (c *Client) sealSave(store *chunkStore, buffer *content.Buffer, request *pb.CommitFile) *save {
 	store.sealedVersionID.Store(request.GetVersion().GetId())
 	state := pendingsave.Seal(request, &pb.SaveId{Time: time.Now().UnixNano(), Nonce: core.NewVersionID()})
-	state.Sequence = c.failedSaves.lastSequence.Add(1)
+	state.Sequence = c.failedSaves.AllocateSequence()
 	return &save{state: state, store: store, content: buffer, targetReader: store.refreshObservation}
 }
 
@@ -131,7 +132,7 @@ func (s *save) executeStep(ctx context.Context, machine *pendingsave.Machine) er
 		mutation := machine.BuildMutation()
 		mutation.LockLease = lockLease
 		if s.stored != nil && step == pendingsave.StepSend {
-			if err := client.failedSaves.storeProgress(s.stored, s.state, nil); err != nil {
+			if err := client.failedSaves.StoreProgress(s.stored, s.state, nil); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -33,10 +34,10 @@ func (f *File) rememberUnkeptSave(state *pb.PendingSave) {
 // must call unlock, even after an error, once it has recorded the outcome of next.
 func (f *File) settleEarlierSaves(ctx context.Context, next *pb.PendingSave) (unlock func(), err error) {
 	store := &f.client.failedSaves
-	earlier := store.listSavesOfFile(&pb.PendingSave{Link: f.link.encode(), Commit: next.GetCommit()})
+	earlier := store.ListSavesOfFile(&pb.PendingSave{Link: f.link.encode(), Commit: next.GetCommit()})
 	unlock = func() {}
 	if len(earlier) > 0 {
-		defer core.WatchProgress(store.progress.GetTime, f.store.progress.Record)()
+		defer core.WatchProgress(store.GetProgress().GetTime, f.store.progress.Record)()
 		f.openTime = time.Time{}
 		if f.content.IsRewritten() {
 			unlock, err = f.suspendRetries(ctx, earlier)
@@ -52,19 +53,19 @@ func (f *File) settleEarlierSaves(ctx context.Context, next *pb.PendingSave) (un
 }
 
 // suspendRetries precedes a save of the whole file, which makes the earlier ones obsolete.
-func (f *File) suspendRetries(ctx context.Context, earlier []*failedSave) (resume func(), err error) {
+func (f *File) suspendRetries(ctx context.Context, earlier []*failedsave.Save) (resume func(), err error) {
 	lockedCount := 0
 	resume = func() {
 		for _, failed := range earlier[:lockedCount] {
-			failed.unlock()
+			failed.Unlock()
 		}
 	}
 	for _, failed := range earlier {
-		if err := failed.lock(ctx); err != nil {
+		if err := failed.Lock(ctx); err != nil {
 			return resume, err
 		}
 		lockedCount++
-		if state := failed.state.Load(); state.GetUnresolvedRequest() != nil && state.GetCommit() != nil && !failed.isRemoved.Load() {
+		if state := failed.GetState(); state.GetUnresolvedRequest() != nil && state.GetCommit() != nil && !failed.IsRemoved() {
 			if err := f.client.runStoredSave(ctx, failed, pendingsave.ResolveOnly); err != nil && !isRefusal(err) {
 				return resume, err
 			}
@@ -74,7 +75,7 @@ func (f *File) suspendRetries(ctx context.Context, earlier []*failedSave) (resum
 }
 
 // retryEarlierSaves precedes an append. A save that is refused remains for a person, and does not fail the append.
-func (f *File) retryEarlierSaves(ctx context.Context, earlier []*failedSave) error {
+func (f *File) retryEarlierSaves(ctx context.Context, earlier []*failedsave.Save) error {
 	if err := f.checkLocks(f.client.lease.Load()); err != nil {
 		return err
 	}
@@ -83,14 +84,14 @@ func (f *File) retryEarlierSaves(ctx context.Context, earlier []*failedSave) err
 		trigger := pendingsave.ManualRetry
 		if !slices.Contains(f.failedSaves, failed) {
 			// Another descriptor's overwrite may be a manifest, which must not precede the failed saves of other files.
-			isAppend := failed.state.Load().GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_APPEND
-			isInOrder = isInOrder && (isAppend || f.client.failedSaves.findOldestSave() == failed || failed.isRemoved.Load())
+			isAppend := failed.GetState().GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_APPEND
+			isInOrder = isInOrder && (isAppend || f.client.failedSaves.FindOldestSave() == failed || failed.IsRemoved())
 			if !isInOrder {
 				continue
 			}
 			trigger = pendingsave.AutomaticRetry
 		}
-		err := f.client.retrySave(ctx, failed, trigger)
+		err := f.client.retrier.RetrySave(ctx, failed, trigger)
 		if err != nil && !isRefusal(err) {
 			return err
 		}
@@ -104,13 +105,13 @@ func (f *File) retryEarlierSaves(ctx context.Context, earlier []*failedSave) err
 func (f *File) retryOwnSaves(ctx context.Context) {
 	ctx, cancel := f.withOutageProbe(ctx)
 	defer cancel()
-	defer core.WatchProgress(f.client.failedSaves.progress.GetTime, f.store.progress.Record)()
+	defer core.WatchProgress(f.client.failedSaves.GetProgress().GetTime, f.store.progress.Record)()
 	for _, failed := range f.failedSaves {
-		state := failed.state.Load()
+		state := failed.GetState()
 		if state.GetCommit() == nil && state.GetRetryPolicy() == pb.RetryPolicy_RETRY_POLICY_AUTOMATIC && f.writeError == nil {
 			f.commitError = nil // The bytes were not kept, so the caller commits the content again.
 		}
-		if !failed.isAutomatic() || f.client.retrySave(ctx, failed, pendingsave.ManualRetry) != nil {
+		if !failed.IsAutomatic() || f.client.retrier.RetrySave(ctx, failed, pendingsave.ManualRetry) != nil {
 			break
 		}
 	}
@@ -139,20 +140,20 @@ func (f *File) resolveUnkeptSave(ctx context.Context) error {
 
 // adoptRetriedSaves takes note of the file's failed saves that were committed or discarded.
 func (f *File) adoptRetriedSaves() {
-	var remaining []*failedSave
+	var remaining []*failedsave.Save
 	for index, failed := range f.failedSaves {
-		if !failed.isRemoved.Load() {
+		if !failed.IsRemoved() {
 			remaining = append(remaining, failed)
 			continue
 		}
-		result := failed.result.Load()
+		result := failed.GetResult()
 		if result == nil || f.isClosed {
 			continue
 		}
 		if isWholeDraft := f.commitError != nil && index == len(f.failedSaves)-1; isWholeDraft {
 			f.commitError, f.unkeptSave = nil, nil
 			f.content.MarkUnchanged()
-			if proto.Equal(f.pendingAttributes, failed.state.Load().GetCommit().GetAttributes()) {
+			if proto.Equal(f.pendingAttributes, failed.GetState().GetCommit().GetAttributes()) {
 				f.pendingAttributes = nil
 			}
 		}
@@ -172,9 +173,8 @@ func (f *File) adoptEarlierCommit(result *pb.MutationResult) {
 // removeCoveredSaves removes the file's failed saves whose bytes were part of the save that has just succeeded.
 func (f *File) removeCoveredSaves(wasRewritten bool) {
 	for _, failed := range f.failedSaves {
-		if wasRewritten || failed.state.Load().GetCommit() == nil {
-			failed.isCovered.Store(true)
-			logUpdateError(f.client.failedSaves.removeSave(failed, nil))
+		if wasRewritten || failed.GetState().GetCommit() == nil {
+			f.client.failedSaves.RemoveCoveredSave(failed)
 		}
 	}
 	f.failedSaves = nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -98,7 +99,7 @@ func (f *File) commitAndUnlock(ctx context.Context, retriesFailedSave bool) erro
 	if !needsCommit {
 		f.retryOwnSaves(ctx)
 	}
-	var failed *failedSave
+	var failed *failedsave.Save
 	if f.needsCommit() {
 		failed = f.attemptCommit(ctx)
 	}

@@ -9,15 +9,9 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Link is a name in a directory.
-type Link struct {
-	Parent core.InodeID
-	Name   string
-}
-
 // File is a committed version of a regular file, as a lookup returned it.
 type File struct {
-	Link    Link // Zero if the inode was not found by name.
+	Link    core.Link // Zero if the inode was not found by name.
 	Inode   *pb.Inode
 	Allowed core.LocationSet // The locations that may hold its bytes.
 	Index   uint64           // A Raft index at or after which Inode was current.

@@ -33,7 +33,7 @@ type sequenceTable struct {
 }
 
 // getPredictors returns the predictors of the sequences that link is part of, most specific first.
-func (f *Fetcher) getPredictors(link Link) (predictors []*sequence.Predictor) {
+func (f *Fetcher) getPredictors(link core.Link) (predictors []*sequence.Predictor) {
 	if link.Parent == 0 {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/pattern"
 )
 
@@ -27,7 +28,7 @@ type upcomingFile struct {
 // the start of its next file in memory. The zero value is ready for concurrent use.
 type upcomingTable struct {
 	mutex            sync.Mutex
-	files            *simplelru.LRU[Link, *upcomingFile]
+	files            *simplelru.LRU[core.Link, *upcomingFile]
 	lastByPrediction map[context.Context]*upcomingFile
 }
 
@@ -36,7 +37,7 @@ func (t *upcomingTable) appendFile(ctx context.Context, file File) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.files == nil {
-		t.files, _ = simplelru.NewLRU[Link, *upcomingFile](maxUpcomingCount, nil) // It fails only for a size below 1.
+		t.files, _ = simplelru.NewLRU[core.Link, *upcomingFile](maxUpcomingCount, nil) // It fails only for a size below 1.
 		t.lastByPrediction = map[context.Context]*upcomingFile{}
 	}
 	added := &upcomingFile{ctx: ctx, file: file}
@@ -54,7 +55,7 @@ func (t *upcomingTable) appendFile(ctx context.Context, file File) {
 }
 
 // preloadSuccessors starts loading the first byteCount bytes of the files that are predicted after link.
-func (f *Fetcher) preloadSuccessors(link Link, byteCount int64) {
+func (f *Fetcher) preloadSuccessors(link core.Link, byteCount int64) {
 	t := &f.upcoming
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

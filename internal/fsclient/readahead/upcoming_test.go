@@ -30,9 +30,9 @@ func TestOnlyTheStartOfThePredictedFramesIsBroughtIntoMemory(t *testing.T) {
 		version := &pb.Version{Size: size, Chunks: []*pb.Chunk{{Length: core.MaxChunkSize}, {Offset: core.MaxChunkSize, Length: size - core.MaxChunkSize}}}
 		cache := &countingCache{}
 		fetcher := &Fetcher{options: Options{Cache: cache}}
-		var links []Link
+		var links []core.Link
 		for index := range 4 {
-			link := Link{Parent: core.RootInode, Name: fmt.Sprintf("f.%04d.exr", index)}
+			link := core.Link{Parent: core.RootInode, Name: fmt.Sprintf("f.%04d.exr", index)}
 			fetcher.upcoming.appendFile(t.Context(), File{Link: link, Inode: &pb.Inode{Version: version}})
 			links = append(links, link)
 		}

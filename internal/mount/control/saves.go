@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/fsclient/failedsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -46,7 +47,7 @@ func (s *Server) verifyFile(ctx context.Context, directory Directory, name strin
 }
 
 // mayAccessSave admits the writer, and those who can read the cache directory anyway: root and the mount's user.
-func mayAccessSave(caller fuse.Caller, save fsclient.FailedSave) bool {
+func mayAccessSave(caller fuse.Caller, save failedsave.Description) bool {
 	return caller.Uid == 0 || int(caller.Uid) == os.Geteuid() || (save.UID != nil && *save.UID == caller.Uid)
 }
 

@@ -1,4 +1,4 @@
-package fsclient
+package failedsave
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 
 func TestNoFlippedBitChangesARecord(t *testing.T) {
 	expected := &pb.PendingSave{
-		FormatVersion: failedSaveFormatVersion, Path: []byte("/frame"), Link: getRootLink("frame").encode(), Sequence: 3, BlocksRename: true,
+		FormatVersion: formatVersion, Path: []byte("/frame"), Link: getRootLink("frame").Encode(), Sequence: 3, BlocksRename: true,
 		Commit: &pb.CommitFile{Inode: 7, Version: &pb.Version{Id: 9, Size: 100}},
 	}
 	encoded, err := encodeRecord(expected)

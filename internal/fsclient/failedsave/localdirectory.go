@@ -1,4 +1,4 @@
-package fsclient
+package failedsave
 
 import (
 	"errors"

@@ -1,4 +1,4 @@
-package fsclient
+package failedsave
 
 import (
 	"fmt"
@@ -10,14 +10,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
+func getRootLink(name string) core.Link { return core.Link{Parent: core.RootInode, Name: name} }
+
 // addAutomaticSave lists a failed overwrite of name, without disk access.
-func addAutomaticSave(store *failedSaveStore, name string, inode uint64) *failedSave {
+func addAutomaticSave(store *Store, name string, inode uint64) *Save {
 	sequence := store.lastSequence.Add(1)
-	failed := newFailedSave(fmt.Sprint(sequence), &pb.PendingSave{
-		Sequence: sequence, Link: getRootLink(name).encode(), BlocksRename: true, RetryPolicy: pb.RetryPolicy_RETRY_POLICY_AUTOMATIC,
+	failed := newSave(fmt.Sprint(sequence), &pb.PendingSave{
+		Sequence: sequence, Link: getRootLink(name).Encode(), BlocksRename: true, RetryPolicy: pb.RetryPolicy_RETRY_POLICY_AUTOMATIC,
 		Commit: &pb.CommitFile{Inode: inode, Mode: pb.CommitMode_COMMIT_MODE_REPLACE, Version: &pb.Version{}},
 	})
 	store.insertSave(failed)
@@ -29,18 +32,18 @@ func TestRecordsOfSupersededSavesAreWrittenConcurrently(t *testing.T) {
 	const fileCount, savesPerFile = 3, 2
 	var writeCount atomic.Int32
 	isDiskReleased := make(chan struct{})
-	store := &failedSaveStore{directory: t.TempDir(), retryWrite: func(write func() error) error {
+	store := &Store{directory: t.TempDir(), retryWrite: func(write func() error) error {
 		writeCount.Add(1)
 		<-isDiskReleased
 		return write()
 	}}
-	var saves []*failedSave
+	var saves []*Save
 	for index := range fileCount * savesPerFile {
 		saves = append(saves, addAutomaticSave(store, fmt.Sprint(index%fileCount), 0))
 	}
 	var closes sync.WaitGroup
 	for index := range fileCount {
-		closes.Go(func() { store.markSuperseded(getRootLink(fmt.Sprint(index)), math.MaxUint64, math.MaxUint64) })
+		closes.Go(func() { store.MarkSuperseded(getRootLink(fmt.Sprint(index)), math.MaxUint64, math.MaxUint64) })
 	}
 	releaseDisk := sync.OnceFunc(func() {
 		close(isDiskReleased)
@@ -50,30 +53,30 @@ func TestRecordsOfSupersededSavesAreWrittenConcurrently(t *testing.T) {
 	require.Eventually(t, func() bool { return int(writeCount.Load()) == len(saves) }, time.Minute, time.Millisecond)
 	releaseDisk()
 
-	restarted := &failedSaveStore{}
-	require.NoError(t, restarted.loadRecords(store.directory))
-	require.Len(t, restarted.listSaves(func(state *pb.PendingSave) bool {
+	restarted := &Store{}
+	require.NoError(t, restarted.LoadRecords(store.directory, nil))
+	require.Len(t, restarted.ListSaves(func(state *pb.PendingSave) bool {
 		return !state.GetBlocksRename() && state.GetRetryPolicy() == pb.RetryPolicy_RETRY_POLICY_MANUAL
 	}), len(saves))
 }
 
 func TestFailedSavesAreFoundByNameAndByCurrentInode(t *testing.T) {
-	store := &failedSaveStore{directory: t.TempDir(), retryWrite: func(write func() error) error { return write() }}
+	store := &Store{directory: t.TempDir(), retryWrite: func(write func() error) error { return write() }}
 	sameInode, unrelated, sameName, both := addAutomaticSave(store, "link", 7), addAutomaticSave(store, "other", 8), addAutomaticSave(store, "frame", 0), addAutomaticSave(store, "frame", 7)
 	frame := both.state.Load()
-	require.Equal(t, []*failedSave{sameInode, sameName, both}, store.listSavesOfFile(frame))
+	require.Equal(t, []*Save{sameInode, sameName, both}, store.ListSavesOfFile(frame))
 
-	require.NoError(t, store.storeProgress(unrelated, &pb.PendingSave{RequestId: &pb.RequestId{}, Commit: &pb.CommitFile{Inode: 7}}, nil))
-	require.NoError(t, store.removeSave(sameName, nil))
-	require.Equal(t, []*failedSave{sameInode, unrelated, both}, store.listSavesOfFile(frame))
+	require.NoError(t, store.StoreProgress(unrelated, &pb.PendingSave{RequestId: &pb.RequestId{}, Commit: &pb.CommitFile{Inode: 7}}, nil))
+	require.NoError(t, store.RemoveSave(sameName, nil))
+	require.Equal(t, []*Save{sameInode, unrelated, both}, store.ListSavesOfFile(frame))
 	latest, saveCount := store.findLatestSave()
 	require.Same(t, both, latest)
 	require.Equal(t, 3, saveCount)
 
-	for _, failed := range []*failedSave{sameInode, both, unrelated} {
-		require.NoError(t, store.removeSave(failed, nil))
+	for _, failed := range []*Save{sameInode, both, unrelated} {
+		require.NoError(t, store.RemoveSave(failed, nil))
 	}
-	require.Nil(t, store.findOldestSave())
+	require.Nil(t, store.FindOldestSave())
 	require.Empty(t, store.savesByID)
 	require.Empty(t, store.savesByLink)
 	require.Empty(t, store.savesByInode)
@@ -83,14 +86,14 @@ func TestFailedSavesAreFoundByNameAndByCurrentInode(t *testing.T) {
 func BenchmarkFailedSaveLookups(b *testing.B) {
 	for _, saveCount := range []uint64{20_000, 200_000} {
 		b.Run(fmt.Sprint(saveCount), func(b *testing.B) {
-			store, link := &failedSaveStore{}, getRootLink("new")
+			store, link := &Store{}, getRootLink("new")
 			for index := range saveCount {
 				addAutomaticSave(store, fmt.Sprint(index), index)
 			}
 			for b.Loop() {
 				store.listSavesOfLink(link, mayBeRetried)
-				store.listSavesOfFile(&pb.PendingSave{Link: link.encode()})
-				store.markSuperseded(link, math.MaxUint64, 0)
+				store.ListSavesOfFile(&pb.PendingSave{Link: link.Encode()})
+				store.MarkSuperseded(link, math.MaxUint64, 0)
 			}
 		})
 	}
