@@ -27,14 +27,14 @@ profiled_machines: 1 # Of each site and role, which store a CPU profile and thei
 # The next phase begins `audit` after the load, so allow for the final verification of every frame.
 phases:
   - {name: warm-up, setup: 60s, duration: 5s, audit: 15s, deliver: --rate 4000}
-  - name: peak
-    setup: 25s
-    tcp: 5s
-    duration: 20s
-    audit: 120s
+  - {name: peak, setup: 25s, tcp: 5s, duration: 60s, audit: 190s, deliver: --rate 40000}
+  - name: faults
+    setup: 5s
+    duration: 30s
+    audit: 100s
     deliver: --rate 40000
-    faults: []
-    # - {at: 5s, action: kill, target: leader, site: lon, for: 5s}
-    # - {at: 8s, action: kill, target: volume, index: 16, for: 30s}
-    # - {action: slow, target: volume, share: 0.15, for: 20s}
-  - {name: afterwards, setup: 20s, tcp: 5s}
+    faults:
+      - {at: 6s, action: kill, target: leader, site: lon, for: 5s}
+      - {at: 10s, action: kill, target: volume, index: 16, for: 30s}
+      - {at: 13s, action: kill, target: volume, site: lon, index: 40, for: 30s}
+      # - {action: slow, target: volume, share: 0.15, for: 20s}
