@@ -25,6 +25,10 @@ func (r storedSaveRunner) RunSave(ctx context.Context, failed *failedsave.Save, 
 	return r.client.runStoredSave(ctx, failed, trigger)
 }
 
+func (r storedSaveRunner) BlockLocks(inode core.InodeID) (unblock func(), err error) {
+	return r.client.locks.BlockRequests(inode)
+}
+
 // runStoredSave runs failed, which must be locked, and removes it if it is committed.
 func (c *Client) runStoredSave(ctx context.Context, failed *failedsave.Save, trigger pendingsave.Trigger) error {
 	if err := c.resolveIncludedSave(ctx, failed); err != nil {

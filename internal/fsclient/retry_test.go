@@ -119,6 +119,32 @@ func TestRetryDoesNotChangeAFileThatAnotherClientHasLocked(t *testing.T) {
 	require.ErrorContains(t, f.writer.retryOnlyFailedSave(), "locked by another client")
 }
 
+func TestRetryExcludesTheLocksOfItsOwnClient(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("counter", []byte("1"))
+	f.writer.loseNextCommit(false)
+	require.Error(t, f.writer.startOverwrite("counter", []byte("2")).Close(t.Context()))
+	holder := f.writer.openFile("counter", OpenOptions{Write: true})
+	setLock := func(lockType pb.LockType) error {
+		_, err := holder.SetLock(t.Context(), newWholeFileLock(lockType))
+		return err
+	}
+	require.NoError(t, setLock(pb.LockType_LOCK_TYPE_EXCLUSIVE))
+	coretest.RequireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
+	f.remote.requireContent("counter", []byte("1"))
+	require.NoError(t, setLock(pb.LockType_LOCK_TYPE_UNLOCK))
+
+	var lockError error
+	f.writer.interceptNextCommit(func(_ *pb.Mutation, send func() error) error {
+		lockError = setLock(pb.LockType_LOCK_TYPE_EXCLUSIVE)
+		return send()
+	})
+	require.NoError(t, f.writer.retryOnlyFailedSave())
+	coretest.RequireKind(t, core.KindWouldBlock, lockError)
+	require.NoError(t, setLock(pb.LockType_LOCK_TYPE_EXCLUSIVE))
+	f.remote.requireContent("counter", []byte("2"))
+}
+
 func TestRetryDoesNotUndoAnEarlierFailedSaveThatItsWriterHadNotSeen(t *testing.T) {
 	f := newFixture(t)
 	f.writer.writeFile("table", []byte("--"))

@@ -26,6 +26,8 @@ type Runner interface {
 	CanRetry(ctx context.Context, state *pb.PendingSave) bool
 	// RunSave runs failed, which is locked. It removes failed from the Store if it is committed, and otherwise stores its progress.
 	RunSave(ctx context.Context, failed *Save, trigger pendingsave.Trigger) error
+	// BlockLocks keeps this client from locking inode until unblock is called. It fails if the client holds a lock on it.
+	BlockLocks(inode core.InodeID) (unblock func(), err error)
 }
 
 // Retrier retries the saves of a Store. It is safe for concurrent use.
@@ -38,7 +40,7 @@ type Retrier struct {
 func NewRetrier(store *Store, runner Runner) *Retrier { return &Retrier{store: store, runner: runner} }
 
 // RetryByID commits a failed save, unless it already is committed, and then discards it. It fails with
-// core.KindConflict if the file was since replaced, deleted or renamed, and with core.KindNotFound only for an unknown id.
+// core.KindConflict if the file is locked or was since replaced, deleted or renamed, and with core.KindNotFound only for an unknown id.
 func (r *Retrier) RetryByID(ctx context.Context, id string) error {
 	failed, err := r.store.getSave(id)
 	if err != nil {
@@ -51,6 +53,12 @@ func (r *Retrier) RetryByID(ctx context.Context, id string) error {
 			return fmt.Errorf("the earlier save %s of the file must be retried or discarded first: %w", earlier.id, cause)
 		}
 	}
+	// A holder that has read the previous version would overwrite this save.
+	unblock, err := r.runner.BlockLocks(core.InodeID(failed.state.Load().GetCommit().GetInode()))
+	if err != nil {
+		return err
+	}
+	defer unblock()
 	return r.RetrySave(ctx, failed, pendingsave.ManualRetry)
 }
 

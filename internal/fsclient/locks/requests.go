@@ -86,6 +86,9 @@ func (t *Table) ReleaseLock(ctx context.Context, inode core.InodeID, lock *pb.Lo
 
 func (t *Table) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock, guard *Guard, isInput bool) error {
 	defer t.lockRequests(inode)()
+	if err := t.checkNotBlocked(inode); err != nil {
+		return err
+	}
 	key := getHolderKey(lock)
 	holder := t.getHolder(inode, key)
 	defer t.storeHolder(inode, key, &holder)

@@ -25,11 +25,13 @@ type Table struct {
 
 	mutex   sync.Mutex
 	holders map[core.InodeID]map[holderKey]lockHolder
+	// blockCounts has the number of BlockRequests calls that are in effect for each inode.
+	blockCounts map[core.InodeID]int
 }
 
 // NewTable returns a Table that repeats failed unlocks until lifetime ends.
 func NewTable(lifetime context.Context, getLease LeaseSource) *Table {
-	return &Table{lifetime: lifetime, getLease: getLease}
+	return &Table{lifetime: lifetime, getLease: getLease, blockCounts: map[core.InodeID]int{}}
 }
 
 func (t *Table) getHolder(inode core.InodeID, key holderKey) lockHolder {
