@@ -101,7 +101,7 @@ func (r *run) startClient(ctx context.Context, index int, mount devcluster.Proce
 		"--start", strconv.FormatInt(r.startTime.Unix(), 10), "--load", fmt.Sprint(r.options.Load), "--output", options.OutputDirectory,
 		"--quota="+strconv.FormatBool(r.options.HasQuota), "--snapshots="+strconv.FormatBool(r.options.HasSnapshots), "--old-frames", strconv.Itoa(options.OldFrameCount),
 		"--turnover-rate", strconv.Itoa(r.turnover.Rate), "--turnover-slots", strconv.Itoa(r.turnover.SlotCount), "--striped-share", fmt.Sprint(r.turnover.StripedShare))
-	command.Stderr, command.WaitDelay = os.Stderr, 2*history.OperationTimeout
+	command.Stderr, command.WaitDelay = os.Stderr, 10*history.OperationTimeout // A soak leaves tens of thousands of failed saves to settle.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	if err := command.Start(); err != nil {
 		cancel()

@@ -50,6 +50,7 @@ func isExpectedRefusal(err error, path string) bool {
 // with leavesAutomaticRetries, at a save that the mount will retry.
 func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 	for _, failure := range c.listFailedSaves() {
+		c.settlement.Record()
 		if _, isInRun := c.getRunPath(failure); !isInRun {
 			continue
 		}

@@ -105,7 +105,8 @@ type client struct {
 	// pathLocks keep a client from opening a file that it is writing: a mount shows its own uncommitted writes.
 	pathLocks    pathLockTable
 	textureSave  sync.Once
-	prefetchTime atomic.Int64 // See history.Operation.PrefetchTime.
+	prefetchTime atomic.Int64  // See history.Operation.PrefetchTime.
+	settlement   core.Progress // Advances with each failed save that the client takes up.
 }
 
 // activity is a loop that pauses for interval, on average, between calls of run.
@@ -158,7 +159,7 @@ func (c *client) listActivities(ctx context.Context) []activity {
 }
 
 // Record runs one client from options.StartTime until ctx ends, and then waits up
-// to history.OperationTimeout for the operations in progress.
+// to history.OperationTimeout for the operations in progress, and as long for each failed save that remains.
 func Record(ctx context.Context, options Options) error {
 	if err := ValidateLoad(options.Load); err != nil {
 		return err
@@ -189,7 +190,7 @@ func Record(ctx context.Context, options Options) error {
 		running.Go(func() { c.runTurnover(ctx) })
 	}
 	<-ctx.Done()
-	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), history.OperationTimeout)
+	drainContext, cancel := c.settlement.WithIdleTimeout(context.WithoutCancel(ctx), history.OperationTimeout, context.DeadlineExceeded)
 	go func() {
 		running.Wait()
 		c.settleFailedSaves()
