@@ -36,7 +36,9 @@ const (
 	// releaseDelay is how long a version stays after its retention. exclusionDelay is how long a cut stops all deletion.
 	releaseDelay, exclusionDelay = 10 * time.Second, 45 * time.Second
 	// mixedLoadRate is the bytes a second that a client of the mixed workload stores at one site, at a load of 1.
-	mixedLoadRate     = 2 << 20
+	mixedLoadRate = 2 << 20
+	// raceFileRate is the bytes a second that a client's races store at one site, at any load. They are never deleted.
+	raceFileRate      = 48 << 10
 	minVolumeCapacity = 128 << 20
 
 	staticDirectory  = "static"
@@ -75,7 +77,8 @@ func (o SoakOptions) GetSiteCapacity() config.Size {
 	frameBytes := (1-o.StripedShare)*wholeCopyFactor*workload.SmallFrameSize + o.StripedShare*stripeFactor*workload.StripedFrameSize
 	connectedShare := 1 - 1/float64(len(o.Cluster.Topology.Sites))
 	growth := connectedShare*float64(o.Rate)*frameBytes*(o.Duration/retentionDivisor+exclusionDelay).Minutes() +
-		float64(o.countClients())*o.Load*mixedLoadRate*(exclusionDelay+releaseDelay).Seconds()
+		float64(o.countClients())*o.Load*mixedLoadRate*(exclusionDelay+releaseDelay).Seconds() +
+		connectedShare*float64(o.countClients())*raceFileRate*(o.Duration/cutDivisor).Seconds()
 	return config.Size(growth / (1 - filledFraction))
 }
 
