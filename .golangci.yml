@@ -126,6 +126,19 @@ linters:
           files: [$all, "!$test", *volume]
           deny:
             - {pkg: github.com/tallowmere/shotfs/internal/volume/, desc: chunks are reached through RPC}
+        volume-wan:
+          list-mode: lax
+          files: ["${base-path}/internal/volume/wan/*.go", "!$test"]
+          deny: [{pkg: github.com/tallowmere/shotfs/internal/volume, desc: wan transfers bytes and knows no other job of a volume}]
+          allow:
+            - github.com/tallowmere/shotfs/internal/volume/s3
+            - github.com/tallowmere/shotfs/internal/volume/store
+        volume-maintenance:
+          list-mode: lax
+          files: ["${base-path}/internal/volume/*/*.go", "!$test"]
+          deny:
+            - {pkg: github.com/tallowmere/shotfs/internal/volume$, desc: a part of a volume reaches the server only through its own interfaces}
+            - {pkg: github.com/tallowmere/shotfs/internal/volume/maintenance, desc: only package volume runs maintenance}
         mount:
           list-mode: lax
           files: [$all, "!$test", *top, &mount "!${base-path}/internal/mount/**"]
