@@ -4,7 +4,7 @@ Each question was written before its run. [real-peak.md](real-peak.md#questions-
 
 | Question | Why the development machine cannot answer it | Machines | Answer |
 | --- | --- | --- | --- |
-| Does `bench faults` pass with stripes, slow volumes and a migration, and through a site's power loss? | Its earlier runs were starved of CPU by other work | One of 32 cores | Eight power losses of a site with 8+2 stripes: no violation. The other [stopped at its first `fsck`](bugs/slow_volume_in_fault_runs.md#fsck-with-slow-volumes), three times |
+| Does `bench faults` pass with stripes, slow volumes and a migration, and through a site's power loss? | Its earlier runs were starved of CPU by other work | One of 32 cores | Eight power losses of a site with 8+2 stripes: no violation. The other [stopped at its first `fsck`](bugs/slow_volume_in_fault_runs.md#fsck-with-slow-volumes), three times. That is fixed, and it has since [passed on 7 cores](bugs/slow_volume_in_fault_runs.md#the-whole-run) |
 | Does the soak level off, without a violation? | Likewise, for 40 minutes | One of 32 cores | [No](soak.md#at-the-peaks-rate). The disk was too small for 30 minutes, and a run of 18 broke time bounds |
 | Does pre-sync keep up at full size, and how long does a ruled shot take? | It needs 1.5 GB/s at each of six sites | `ruled-shots.yaml` | It keeps up. [Readers are the limit](shot-delivery.md) |
 | Does a cheaper `write` remove the tail of the 60 s peak? | The tail comes from unequal hosts | `real-peak.yaml` | [There was no tail](real-peak.md#the-minute-with-cheaper-writes), on better hosts |
