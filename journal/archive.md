@@ -52,7 +52,20 @@ that the upload wrote into the metadata. That finds a replaced object. It does n
 | Archiving 20,000 files of 64 bytes | 192 files/s | 5,120 location changes a second | The four cores were 95% busy, a quarter of that in the S3 server. A file takes four requests |
 | Recalling them | 1,156 files/s | The same | Not measured. A file takes one request |
 
-A million files were not run on those cores: at these rates they take 87 and 14 minutes.
+## A million files
+
+The same benchmark on an idle 32-vCPU AMD EPYC VM, on tmpfs, one run each. With `-owners 3`, three sites each write and archive a third of the show.
+
+| Files of 64 bytes | 100,000, one owner | 1,000,000, three owners |
+| --- | --- | --- |
+| `policy plan` | 0.23 s | 2.0 s |
+| Archive | 84 s, 1,189 files/s | 428 s, 2,334 files/s |
+| `du`; the first read of one file | 0.06; 0.10 s | 0.07; 0.10 s |
+| Recall to one site | 20 s, 4,971 files/s | 498,000 files in 105 s, 4,750 files/s; stopped by the run's timeout |
+
+The larger archival kept the machine 85% busy for its first four minutes: the S3 server used 11 to 12 cores, volumes and meta nodes 6 each, and the emulator 2. Its rate rose from 1,200 to 3,800 files a second.
+The last 40,000 files took 38 s, while the S3 server still used 16 cores and the volumes and meta nodes under 4. What it did then was not traced.
+With one owner the machine was over half idle, and the limit was not traced either. Both recalls ran within a tenth of the ceiling of 5,120 location changes a second from one site to one owner, although the larger had three owners.
 
 ## Fault runs
 

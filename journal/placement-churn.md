@@ -101,10 +101,36 @@ three volumes it triples the calls per batch; its cost was not measured separate
 | --- | --- | --- |
 | 8715fba on 18 cores | 2,900; stopped | The cores were 91% busy. Volumes used about 7 of them, half for rebalancing passes that found nothing |
 | 48e7e99, which limits such a pass to 16,384 copies/s, on 18 cores | 2,900 | Volumes used 4.4 cores. We expected faster moves, but the cores stayed 91% busy |
-| The same run, after it was given all 32 cores | 3,800 to 4,100 | Clean, with 190 kills: the run in the manual |
+| The same run, after it was given all 32 cores | 3,800 to 4,100 | Clean, with 190 kills: [the full run](#the-full-run) |
 
 At this kill frequency, elections delay more than 1% of publishes and so decide p99. The figure between kills shows the rule's own
 cost better. It was 486 and 504 ms in two phases and 667 ms in the third, which ran beside fault tests at a load average of up to 270.
+
+### The full run
+
+    shotfs bench churn --bulk-load --kill --files 5000000 --rate 600 --round 20s --frame-size 70KB
+
+This applies, changes and withdraws a rule over 5 million files of 256 bytes. Meanwhile there are 20 publishes, 20
+overwrites and up to four directory renames a second, and a meta leader and a volume are killed every 20 s. A phase before and one after
+have the same load and kills without a change. `--bulk-load` writes the files and their chunks directly into the stores.
+
+One run: three sites 80 to 250 ms apart with four mounts each, all on one 32-core AMD EPYC virtual machine, on tmpfs, with
+`GOMAXPROCS=8`. Other tests shared the machine, most during the withdrawal and least in the last phase. The first phase and
+the first two minutes of the second had only 18 cores.
+
+| Phase | Aligned after | Publishes | p50 | p99 | p99 between kills |
+| --- | --- | --- | --- | --- | --- |
+| No change | | 2,400 | 300 ms | 1,050 ms | 465 ms |
+| Apply | 1,208 s | 22,687 | 308 ms | 1,140 ms | 486 ms |
+| Change | 1,232 s | 23,289 | 322 ms | 1,110 ms | 504 ms |
+| Withdraw | 1,321 s | 24,719 | 352 ms | 1,240 ms | 667 ms |
+| No change | | 2,400 | 253 ms | 1,030 ms | 414 ms |
+
+With 190 kills there was no wrong read or failed operation, and the slowest publish took 2.2 s. An independent scan saw no
+version in fewer than two failure domains and found every file aligned, and every instance then passed its checksum.
+
+Over the three phases publish p99 rose from 1,050 to 1,170 ms. That is 11%, and 30% between kills, so **the target of 10% is
+missed**.
 
 ## What remains
 

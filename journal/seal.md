@@ -3,7 +3,24 @@
 **Problem.** Every name costs a FUSE request, because P3 forbids a kernel cache of a file's entry (delegations.md). A release never changes, and need not pay that.
 
 **Method.** `test/pipeline/scan-benchmark.sh`, with the default topology. The tool, the mounts and all 18 servers shared **four** virtual cores of a machine at a load
-average of 75 to 125, with every disk on tmpfs. One FUSE round trip that does nothing took 120 µs there. No figure is from an idle machine. docs/sealing.md has the results.
+average of 75 to 125, with every disk on tmpfs. One FUSE round trip that does nothing took 120 µs there. [The results](#results) are from an idle one.
+
+## Results
+
+An idle 32-vCPU AMD EPYC VM with tmpfs and Linux 6.18 ran four clusters at a time, each with its tool on 8 cores. One run each, in seconds. The larger trees had a cache timeout of 10 minutes.
+
+| Work | Local | Live: first; repeated | Sealed: first; repeated | Repeated, over local |
+| --- | --- | --- | --- | --- |
+| `ls -l`, 30,000 files | 0.32 to 0.37 | 6.9; 4.6, 4.9, 4.7 | 3.9; 0.25, 0.24, 0.24 | 0.7 |
+| `find`, 1,136 directories | 0.03 to 0.04 | 2.7; 1.6, 1.6, 1.7 | 1.2; 0.25, 0.16, 0.15 | 4.4 |
+| `du`, their 19,800 files | 0.05 to 0.06 | 5.0; 3.1, 3.0, 2.5 | 2.5; 0.27, 0.24, 0.25 | 4.6 |
+| `import numpy` | 0.17 to 0.21 | 10.6; 0.49, 0.42, 0.42 | 3.8; 0.27, 0.28, 0.32 | 1.4 |
+| `ls -l`, 300,000 files | 2.6 | 66; 70 | 39; 31 | 12 |
+| `find`, 11,036 directories | 0.25, 0.31 | 22; 13 | 9.7; 1.9 | 6.8 |
+| `du`, their 198,000 files | 0.52, 0.56 | 81; 81 | Not reached in the run's 240 s | |
+
+At the first size `ls -l` meets both of its targets, 8 s and twice the local time. The other rows miss theirs, for the reasons below. 300,000 files exceed the mount's [200,000 nodes](mount-memory.md), so a repeated scan finds few of them cached.
+On the busy cores, the sealed `du` of the larger tree took 53 s, and 9 to 11 s when repeated.
 
 ## Making a tree final
 
@@ -92,6 +109,8 @@ At ten times the size `find` took 36 s, but `du` 168 s, partly beside an import.
 | --- | --- | --- |
 | The first | 0.46, 4,121 KiB, 4,096 KiB | 0.43, 4,128 KiB, 4,096 KiB |
 | Each later one | 0.31, 4,115 KiB, 4,096 KiB | 0.29, 273 KiB, 256 KiB |
+| With a file of 2,560 MiB, on 8 cores of an idle machine: the first | | 0.68, 4,240 KiB, 4,096 KiB |
+| Each later one | | 0.30, 340 KiB, 256 KiB |
 
 The first small overwrite replaces its chunk with 16 of 256 KiB. It misses the target, because a version can name only whole chunks. Naming a part of one would change the
 extent index, every reader and the wire format, and a mount of 846fced, which is still served, would read the wrong bytes.

@@ -20,7 +20,21 @@ Three runs on 32 cores of an AMD EPYC with ext4, in order. The staged times incl
 
 The first run's local writes were as slow as its staged ones. Most of each staged time is the tool's own, and ten times the cores shortened that of `tar` little: its FUSE requests are serial.
 
-One run of ten conda environments (86,390 files) in one tree had not finished at its timeout of 185 s, which included the start of the cluster and one untimed environment. The cause was not found.
+## At ten times the size
+
+On the same kind of machine, with tmpfs. The first three rows had 8 cores and conda 16, at the same time. The last ran alone.
+
+| Work | Runs | Local | Staged | Of that, the commit |
+| --- | --- | --- | --- | --- |
+| `tar x`, 9,260 files | 3 | 0.21 to 0.25 s | 12.8, 14.0, 14.2 s | 0.9 to 1.1 s |
+| `git clone`, 9,286 files | 3 | 0.9 to 1.3 s | 12.8, 13.2, 12.9 s | 0.9 to 1.1 s |
+| `cp -al` of 2,400 frames and a rename | 3 | 0.03 to 0.04 s | 6.4, 6.3, 7.2 s. 2 MB crossed the WAN | 2.3 to 2.4 s |
+| Ten conda environments, 86,390 files | 1 | 42 s | 138 s | 5.6 s |
+| 2,560 MiB in writes of 4 KiB | 2 | 1,050, 1,100 MB/s | 421, 409 MB/s; 18 s in all | 11.5 s |
+
+Each environment took 11 to 15 s, the tenth as little as any. An earlier run had not ended within 185 s, its preparation included, which this rate explains.
+
+**The large write misses 500 MB/s.** Unlike the small one, it lasts long enough to overlap its uploads; whether they slow it was not measured. Beside the other rows, on 8 cores, it reached 190 MB/s, and 47 in a live directory.
 
 ## Result on three cores
 

@@ -22,7 +22,19 @@ peak, of recent keys. A disk that is restored to a snapshot from after the leade
 A rule that excludes the bucket still waits for a listing of all its chunks.
 
 On a dev cluster with 200,000 copies per volume, a rule for 20 files was `enforced` after 52 s before and 19 s after. That is one run each, on three cores that
-both clusters shared. The earlier sweep's limit alone accounts for 17 s there. Larger stores were not measured.
+both clusters shared. The earlier sweep's limit alone accounts for 17 s there.
+
+`test/placement/residency-benchmark.sh` then ran both builds at once, each on 16 cores of a 32-vCPU VM, on tmpfs. The rule excludes the site that wrote its files, which are chunks of 256 bytes.
+The figures are the seconds from `policy apply` until `wait` returned.
+
+| Other files | Matched files | 846fced | Now |
+| --- | --- | --- | --- |
+| 1,000 | 20 | 9.0, 8.9 | 9.1, 9.9 |
+| 1,000 | 10,000 | 27.9 | 25.6 |
+| 300,000 | 20 | 34.7, 21.8, 22.6 | 10.9, 16.7, 16.8 |
+| 300,000 | 10,000 | Not reached in the run's 250 s | 26.4 |
+
+With 10,000 matched files the size of the store added under a second. With 20 it added 1 to 8 s, against 13 to 26; that remainder was not traced. Larger stores were not measured.
 
 Two steps still grow with more than the matching files: the listing above, and a read of all retained versions.
 
