@@ -103,6 +103,29 @@ An independent tester, a model, found no difference from the serial path. It ran
 On three sites of three voters, one caught up 120,000 records under a quota and a snapshot, lost its leader meanwhile, and then had a voter's disk erased. A chain of 40 dependent pairs of saves appeared in order, and all nine replicas had one state hash.
 It confirmed [an older bug](bugs/append_repeats_first_chunk.md).
 
+## A second independent test
+
+Another tester, a model, ran 24 writers on kernel mounts at three sites of three voters. They saved, appended, renamed files and directories between owners, linked, removed, took snapshots, sealed and purged, and each kept a local copy as its model.
+One site was cut off for over 75 s in offline mode, and half of the trees had `keep_versions: 3s`. Its catch-up met leader kills and a second cut, and in some runs a restart of all its voters or placement rules. One run erased a voter afterwards.
+
+In the four runs that reached the comparison, every tree and snapshot equaled its model, except that four writers stopped at the second cut and were compared between sites only. Quota totals and 12,000 to 23,000 `watch` events were the same at all sites,
+also from a resumed cursor, and no read preceded its manifest. In three, the nine state hashes were compared too, and agreed. It found [an early drain of the offline backlog](bugs/new_leader_drains_backlog_before_catch_up.md), and the following.
+
+**Fetches multiplied on slow links.** At 5 Mbit/s, `sync` once still failed 215 s after the heal, with a backlog of about 10,000 records per stream. Another catch-up took about 135 s, and applied nothing for 36 s of that.
+A fetch of 8 MiB outlasted the 9 s of a call, so the next asked for records that were still queued. Those duplicates did not count as progress, so another 8 MiB was requested every 1.5 s. 846fced has the same timeouts.
+A fetch that waits behind another stream on one link starts the same loop, which is possible below about 45 Mbit/s (computed).
+
+| MB sent for a backlog of 18.4 MB at 600 KB/s, in `TestCatchUpOverSlowLinksFetchesEachRecordOnce` | One stream | Two over one link |
+| --- | --- | --- |
+| Before | 73.0 | 65.0 |
+| A fetch waits for its response beyond the timeout | Under 23.1 | 53.6 |
+| And while its source delivers full segments of any stream | Under 23.1 | 27.7 |
+| And, if it is relayed, while any link does | Under 23.1 | Under 23.1 |
+
+With the fix, the run on real processes took about 90 s, once.
+
+Not fixed: `prefetch` of a tree whose versions expire within seconds can fail with a misleading cause, that a chunk has no intact copy or does not fit in the cache. Concurrent deletion is the likely reason.
+
 ## What a catch-up in one step needs
 
 It was designed, and not built.

@@ -33,11 +33,22 @@ type servedRequest struct {
 // leaves to the caller. It retransmits across lost messages, route changes and leader
 // changes. One leader executes a request at most once, but its successor may do so again.
 func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResponse, error) {
-	t.lastRequestID++
-	id, pending, p := t.lastRequestID, &pendingCall{site: site}, &t.peers[site]
-	t.pendingCalls[id] = pending
+	id := t.registerCall(site)
 	defer delete(t.pendingCalls, id)
+	return t.performCall(id, request)
+}
 
+// registerCall returns a new key of pendingCalls, which the caller deletes.
+func (e *Engine) registerCall(site core.SiteID) (id uint64) {
+	e.lastRequestID++
+	e.pendingCalls[e.lastRequestID] = &pendingCall{site: site}
+	return e.lastRequestID
+}
+
+// performCall is callSite for a registered call.
+func (t *task) performCall(id uint64, request *pb.PeerRequest) (*pb.PeerResponse, error) {
+	pending := t.pendingCalls[id]
+	site, p := pending.site, &t.peers[pending.site]
 	deadline := min(t.deadline, t.uptime+core.RemoteTimeout)
 	isSettled := func() bool { return pending.response != nil || t.isBlocked(site, request) || t.uptime >= deadline }
 	// The heartbeats that arrive first after an outage are old, so the peer's uptime

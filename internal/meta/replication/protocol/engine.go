@@ -212,6 +212,7 @@ func (e *Engine) ReceiveDelivery(delivery Delivery) {
 		e.receiveHeartbeat(sender, envelope)
 	case *pb.Envelope_Segment:
 		if !e.peers[source].isHeld {
+			e.recordBulkActivity(delivery)
 			e.receiveSegment(delivery)
 		}
 	case *pb.Envelope_Acknowledgement:

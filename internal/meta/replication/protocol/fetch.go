@@ -92,7 +92,7 @@ func (t *task) fetchRecords(stream core.SiteID, size int) (nextSize int) {
 		if size > fetchSize && t.state.clusterVersion >= core.ClusterVersion5 {
 			request.FetchSize = uint32(size)
 		}
-		response, err := t.callSite(source, request)
+		response, err := t.callFetchSource(source, request)
 		wasTrimmed := err == nil && core.GetKind(core.DecodeError(response.GetError())) == core.KindCursorExpired
 		if wasTrimmed && t.state.applied.Get(stream) <= after && !t.recovery.importsPaused {
 			t.recovery.needsState = true
@@ -100,8 +100,9 @@ func (t *task) fetchRecords(stream core.SiteID, size int) (nextSize int) {
 		}
 	})
 	hasEnded := func() bool { return fetch.finished || !t.hasHeartbeatWithin(source, linkTimeout) }
-	for received := after; t.waitAtMost(fetchStallTimeout, hasEnded) == nil && !hasEnded() && t.getInbox(stream).received > received; {
-		received = t.getInbox(stream).received
+	for hasProgress := true; hasProgress; {
+		received := t.getInbox(stream).received
+		hasProgress = t.waitAtMost(fetchStallTimeout, hasEnded) == nil && !hasEnded() && (t.getInbox(stream).received > received || t.isBulkRouteBusy(source))
 	}
 	fetch.cancel()
 	queue := t.getInbox(stream)
@@ -114,6 +115,37 @@ func (t *task) fetchRecords(stream core.SiteID, size int) (nextSize int) {
 		return 0
 	}
 	return int(min(max(float64(byteCount)*targetFetchDuration.Seconds()/(t.uptime-startTime).Seconds(), fetchSize), maxFetchSize))
+}
+
+// callFetchSource is callSite that waits beyond the timeout, until t is canceled. The response follows the
+// records, which can take longer on a slow link. A new fetch would then ask for those that are still queued.
+func (t *task) callFetchSource(source core.SiteID, request *pb.PeerRequest) (*pb.PeerResponse, error) {
+	id := t.registerCall(source)
+	defer delete(t.pendingCalls, id)
+	pending := t.pendingCalls[id]
+	_, err := t.performCall(id, request)
+	if core.GetKind(err) == core.KindTimeout {
+		err = t.waitUntil(func() bool { return pending.response != nil })
+	}
+	return pending.response, err
+}
+
+// isBulkRouteBusy reports whether a link that may carry the fetches from source delivers a catch-up. A fetch that queues behind another
+// stream or behind duplicates has not stalled: each repetition would add fetchSize to that queue, and make the next fetch wait longer.
+func (e *Engine) isBulkRouteBusy(source core.SiteID) bool {
+	isRelayed := e.uptime >= e.peers[source].directUntil
+	return e.selectPeers(func(p *peer) bool { return e.uptime < p.busyUntil && (isRelayed || p == &e.peers[source]) }) != 0
+}
+
+// recordBulkActivity ignores the small segments with which a third site relays a current stream, because those never end.
+func (e *Engine) recordBulkActivity(delivery Delivery) {
+	size := 0
+	for _, received := range delivery.records {
+		size += received.size
+	}
+	if delivery.envelope.GetChannel() == bulkChannel && size >= segmentSize/2 {
+		e.peers[delivery.Sender].busyUntil = e.uptime + fetchStallTimeout
+	}
 }
 
 // serveFetch sends up to about requestedSize of any stream, and lets other work run between segments.

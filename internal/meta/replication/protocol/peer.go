@@ -22,6 +22,7 @@ type peer struct {
 	heartbeatTime time.Duration
 	applied       core.Vector   // The positions of heartbeat's heads.
 	directUntil   time.Duration // The link from the peer counts as working until then.
+	busyUntil     time.Duration // Its bulk channel counts as busy until then. See isBulkRouteBusy.
 	// contactTime is the arrival of the last heartbeat which showed that the peer receives from
 	// this site. It is zero or negative until then.
 	contactTime     time.Duration
