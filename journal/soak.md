@@ -35,12 +35,64 @@ A run of 18 minutes at bb46afc3, with a cut of 6 minutes and a retention of 2, f
 | The cut; a third of the mounts cannot save | 26,664 | 0 | 471; 1,290 | The connected ones rose to 98 and 96 |
 | Last third | 35,315 | 79 | 283; 12,300 | 72 to 87 |
 
-The largest process stayed under 1.1 GiB. None of these was traced:
+The largest process stayed under 1.1 GiB. The next section traces these:
 
 - 1,413 calls exceeded P5's bounds; the first five were saves at the cut-off site that waited 10.5 s, against 10.
 - Two retries of failed saves failed after the cut, when no fault allowed it.
 - The last third was slower than the first, and one save took 38 s. The returning site's mounts had 70,000 failed saves then, which still took 1.6 GiB at the end.
 - The connected sites' growth slowed to about 1% a minute by the end of the cut, but did not stop.
+
+## The causes
+
+That run's histories were not kept, so each cause comes from a smaller run: one mount per site at the same rate per mount, a cut of 2 minutes, and 8 saturated cores.
+The cut-off mount kept its failed saves on a disk.
+
+### Calls after the cut
+
+Automatic retries were the wrong guess: a mount runs one at a time. Instead every lookup at the returning site stalled for 5.7 s. The leader kept 8 MiB of imports in its Raft log, and a barrier waits until
+they are applied. That size suits new files, but overwrites and expiries take the serial path. An open also queues behind the unlinks and the fsyncs of its directory, which hold the kernel's lock for several such waits.
+
+| Bound on the imports in flight; one run each | Slowest commit at the leader | Slowest open; save, s |
+| --- | --- | --- |
+| 8 MiB | Over 4 s | 10.0; 13.5 |
+| By the imports' latency, from 256 KiB | 1 to 2 s | 7.2; 8.7 |
+| By their latency, from 32 KiB | 0.5 to 1 s | 4.9; 5.3 |
+| 100 ms of the measured time to apply them. **Chosen** | Under 0.26 s | 4.7; 5.0, and 5.0; 7.0 in a second run |
+
+A bound by latency needs the latency of an empty log. Imports that are applied in one batch all report the batch's, so the bound doubled itself. And without a fresh sample, a disk that slows down
+would have reduced the imports to the minimum. The time to apply has neither problem. Its price is on a slow disk: at 300 ms per commit, a model imports at 30% of the rate of application.
+
+It costs a fast catch-up nothing. `BenchmarkCatchUpRate` with 600,000 files on 32 cores gave 106,900, 112,400 and 116,700 records a second before, and 118,700, 113,700 and 123,700 after. The times include reconnecting.
+
+The bound follows the leader alone. Followers that got less CPU fell behind it, and lookups at them took up to 3 s. With another job on the same cores, and the third bound, an open took 22 s.
+
+### Failed saves
+
+Each save and each failed lookup scanned all of the mount's failed saves, under one mutex. The first save of a file after the cut also updates the record of each of its failed saves,
+and one more mutex covered the flushes of all records. Now an index finds them by name, inode and ID, and each record has its own mutex.
+
+| `BenchmarkFailedSaveLookups`, one run on busy cores | 20,000 failed saves | 200,000 |
+| --- | --- | --- |
+| Before | 12 ms | 101 ms |
+| After | 1.8 µs | 1.8 µs |
+
+The smaller run did not reproduce the 79 failed saves. The shared mutex on a busy disk is their inferred cause.
+
+### Calls at the start of the cut
+
+An fsync of a directory holds the kernel's lock for the 7 s until the outage is known. The opens behind it then have 3 s. They took 0.5 s, but 3.3 s when a test suite shared the cores and opens were already
+queuing for 8 s. That gave 41 violations, and a longest wait of 10.5 s. **This is not fixed.** A shorter wait would fail calls under overload, which is silent too.
+At most 256 saves per mount are in progress, so it cannot explain all of the 1,413.
+
+### The two retries
+
+They had not failed. After a run the recorder retries its mount's failed saves one by one, and it stopped after 80 s. It recorded the call in progress, in the smaller run 11 ms old, as one that never returned.
+Most of those saves are superseded and refused in milliseconds, but one in a hundred commits, in 0.3 s. The mount does not retry these by itself, because a superseded save holds back the later ones.
+
+### Growth in the cut
+
+Nothing leaked. In a cut of four minutes with a retention of 12 s, the bucket's remaining objects grew by 20 of 256 KiB a minute, which is the count of files that the races saved. The workload never deletes those, at any `--load`.
+No frame that was saved between 50 and 130 s earlier remained. With 8 connected mounts the races add about 0.6% a minute to each site of the run above (computed). That run's capacity omitted them.
 
 ## Power loss
 
