@@ -17,3 +17,13 @@ tests with `test/kernels/run.sh`. The guests had 4 emulated cores instead of 8, 
 None of these runs showed a lost update or a partial file. [A new script](bugs/old_kernel_delays_mapped_stores.md) did, on 6.1 and 6.12, and passes on 6.12 and 5.10 with its fix.
 
 The cause of the timeouts is not proven. The guests had little or no idle time and logged failed connections, so TLS handshakes probably exceeded their 5 s and were repeated.
+
+## 6.1.187 again, at d41e4049
+
+One run on four emulated cores, which other tests shared for its first minutes.
+
+| Tests | Result |
+| --- | --- |
+| `TestLockedDrafts`, `TestLockedRanges`, `TestSharedFiles`, `TestOverlappingOpens`, `TestWriteOnlyHandles`, `TestWrites` | Passed. `WriteFlagsSelectAppends` needs Linux 6.9, and was skipped |
+| `TestLiveFiles` | 5 of 6 passed. In `IntervalFollowsTheSitesOpenLogs`, which closes 500 logs, a close gave EIO, and the mount's log shows failed saves being committed later. A timeout is likely, and was not shown |
+| `TestStage` | 12 of 15 passed. The others waited for a failpoint, which the script's build lacked. It now has the tag, and was not run again |

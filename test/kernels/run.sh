@@ -34,7 +34,7 @@ while read -r module; do
 done < <(modprobe --dirname "$kernel_directory" --set-version "$release" --show-depends --all virtio_pci 9pnet_virtio 9p fuse |
 	awk '$1 == "insmod" && !seen[$2]++ { print $2 }')
 
-go build -buildvcs=false -o "$image_directory/tests/shotfs" ./cmd/shotfs
+go build -tags failpoints -buildvcs=false -o "$image_directory/tests/shotfs" ./cmd/shotfs
 go test -c -o "$image_directory/tests/filesystem.test" ./test/filesystem
 mkdir -p "$image_directory/tests/test/filesystem"
 cp -r examples "$image_directory/tests"
