@@ -19,6 +19,7 @@ func (s *save) storeContent(ctx context.Context, lease core.LeaseID, refusal err
 	}
 	s.lease, s.listedEntry, s.chunkMerge = lease, nil, nil
 	defer s.store.stalledLocations.Store(0)
+	defer func() { err = s.attributeToOutage(ctx, err) }()
 	isAppend := s.state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_APPEND
 	if s.content == nil {
 		s.content, err = s.store.client.loadContent(ctx, s.stored, s.store)
@@ -39,6 +40,20 @@ func (s *save) storeContent(ctx context.Context, lease core.LeaseID, refusal err
 		s.prepareChunkMerge(ctx)
 	}
 	return version, err
+}
+
+// attributeToOutage returns the outage that would fail the commit in place of err, if err is an unreachable source
+// of a chunk. Only an outage has a duration, without which each save would wait for a whole save_timeout.
+func (s *save) attributeToOutage(ctx context.Context, err error) error {
+	observed := s.store.observed
+	if core.GetKind(err) != core.KindUnreachable || core.GetOutageDuration(err) > 0 || observed.getVersion() == nil || observed.objective.SiteDurability {
+		return err
+	}
+	outage := s.store.client.probeOwner(ctx, observed.current.ID(), observed.current.Link, observed.getVersion().GetSize())
+	if core.GetOutageDuration(outage) > 0 {
+		return outage
+	}
+	return err
 }
 
 // buildVersion makes every chunk durable. Chunks that were stored earlier may
