@@ -102,7 +102,17 @@ These are runs of `bench deliver --mounts 4 --duration 15s` on tmpfs and an idle
 | The same in an earlier series | 219; 148; 141 | 227; 177; 209 |
 | Shot delivery p99, s | 9.4; 9.6; 9.9 | 2.1; 2.1; 1.9 |
 
-Publish p99 over its floor was higher in all six pairs, by 8 to 68 ms. The cause was not traced.
+Publish p99 over its floor was higher in all six pairs, by 8 to 68 ms. **Four more pairs, at 494ddaa6, did not repeat that.** A p99 of 300 publishes is the third or fourth slowest, and varies by more.
+The first and the last run of 846fced were disturbed: the first saved only 32,934 frames a minute, and the host withheld CPU from the last.
+
+| | 846fced | 494ddaa6 |
+| --- | --- | --- |
+| Publish p99 over its floor, ms | 1,670; 231; 202; 403 | 194; 188; 184; 205 |
+| The mean publish, ms | 538; 317; 313; 353 | 309; 313; 310; 317 |
+| Of that: `create` and `rename`; Raft; imports; the reader, in the second pair | 42; 4; 6; 8 | 39; 4; 6; 8 |
+| Cores of meta nodes; mounts; volumes, in the second pair | 9.7; 7.9; 6.3 | 9.9; 8.0; 6.3 |
+| Shot delivery p99, s | 8.8; 10.4; 9.0; 10.3 | 1.80; 1.91; 1.83; 2.04 |
+| Re-render delivery p99, s | 5.1; 8.6; 8.3; 10.7 | 1.62; 1.72; 1.62; 1.63 |
 
 ### A rise of a third was the benchmark's
 
