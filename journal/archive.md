@@ -67,6 +67,30 @@ The larger archival kept the machine 85% busy for its first four minutes: the S3
 The last 40,000 files took 38 s, while the S3 server still used 16 cores and the volumes and meta nodes under 4. What it did then was not traced.
 With one owner the machine was over half idle, and the limit was not traced either. Both recalls ran within a tenth of the ceiling of 5,120 location changes a second from one site to one owner, although the larger had three owners.
 
+## The cost to the main job
+
+Snapshots, quotas and the archive together should cost the main job under 5%. **That is met without an archival in progress, and missed during one.**
+
+    FRAME_COUNT=150 test/pipeline/features-benchmark.sh bin/shotfs internal/devcluster/topology/three-sites.yaml on --duration 25s --rate 20000 --publish-rate 40
+
+"On" has a quota on the root, a snapshot of it every 10 s, and the archival of 150 frames of 13 MB from the busiest site, which needs its link to the bucket for 17 s or more. "Off" is the same binary without them, and so still keeps the totals.
+The two clusters ran at the same time, each on 16 cores of a 32-vCPU VM, and exchanged their cores between runs. Each VM's first pair was slow on both sides, and is omitted. A run has 1,000 publishes, and no read was wrong.
+
+| On | Publish p50, ms: on | Off | p99: on | Off | Cores of meta nodes, mounts and volumes: on; off |
+| --- | --- | --- | --- | --- | --- |
+| All three | 393, 367, 486, 406, 402 | 346, 336, 414, 364, 360 | 1,210, 1,260, 3,840, 1,430, 1,980 | 670, 969, 943, 1,090, 802 | 12.5; 12.4 |
+| The quota and snapshots | 354, 340, 338, 344 | 349, 334, 321, 337 | 839, 750, 696, 708 | 802, 684, 673, 770 | 12.6; 12.5 |
+| The quota and the archival | 376, 354, 380, 373 | 342, 323, 344, 332 | 1,830, 947, 1,560, 1,990 | 737, 740, 650, 665 | 12.5; 12.5 |
+
+The quota and snapshots add 3% to the mean p50 and 2% to the mean p99. The archival adds 11%, and more than doubles p99. Close p99 rose from about 300 to 355 ms with it.
+
+**The added time is at the mounts, and not between the sites.** In the last row the mean publish took 72 ms longer: 35 in `create`, 15 in `rename`, 17 at the reader, and 4 in replication, Raft and the WAN together.
+The archival took 0.4 cores in the volumes and 0.5 in the S3 server and the emulator, and the meta nodes and mounts then got 0.4 less. The cluster already used over 13 of its 16 cores, without the load's own.
+So we infer a wait for processors that separate machines would not share. That was not tested.
+
+Nine earlier runs of six sites at 40,000 frames a minute, in turn on 32 cores, compared nothing: the host withheld 130 to 480 CPU seconds from eight of them. The undisturbed one had all three on, and reached 38,017 frames a minute with a publish p50 of 332 ms and a p99 of 568.
+That is within the range of [runs without them](quotas.md#cost).
+
 ## Fault runs
 
 `bench faults --archive --quota --snapshots` ran on six sites, with one mount each and `--load 0.1`. Each run ended with a clean `fsck`.

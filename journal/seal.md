@@ -17,10 +17,9 @@ An idle 32-vCPU AMD EPYC VM with tmpfs and Linux 6.18 ran four clusters at a tim
 | `import numpy` | 0.17 to 0.21 | 10.6; 0.49, 0.42, 0.42 | 3.8; 0.27, 0.28, 0.32 | 1.4 |
 | `ls -l`, 300,000 files | 2.6 | 66; 70 | 39; 31 | 12 |
 | `find`, 11,036 directories | 0.25, 0.31 | 22; 13 | 9.7; 1.9 | 6.8 |
-| `du`, their 198,000 files | 0.52, 0.56 | 81; 81 | Not reached in the run's 240 s | |
+| `du`, their 198,000 files | 0.52, 0.56 | 81; 81 | 25; 5.3, 4.6, in a later run on 10 cores | 9 |
 
 At the first size `ls -l` meets both of its targets, 8 s and twice the local time. The other rows miss theirs, for the reasons below. 300,000 files exceed the mount's [200,000 nodes](mount-memory.md), so a repeated scan finds few of them cached.
-On the busy cores, the sealed `du` of the larger tree took 53 s, and 9 to 11 s when repeated.
 
 ## Making a tree final
 
@@ -97,7 +96,8 @@ such a directory. Those entries are no longer cached on such a mount. If a direc
 
 Wrong guess: that the entry cache's random eviction dropped new entries first. First-in, first-out eviction changed nothing, and was removed.
 
-At ten times the size `find` took 36 s, but `du` 168 s, partly beside an import. The likely cause is that a listing requests delegations for only 256 of its 314 subdirectories; that was not checked.
+At ten times the size `find` took 36 s, but `du` 168 s, partly beside an import. On the idle machine `du` took 81 s with 314 subdirectories in each of 35 directories, and 49 s, ten times the smaller tree's, with 55 in each of 200.
+So wide directories cause the excess. By reading, a listing requests delegations for only its first 256 entries.
 
 `find` and `du` miss 1.5 times the floor by their remaining barriers: three to four per directory. One is in the first READDIR, which P6 needs unless listings are delegated too.
 

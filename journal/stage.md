@@ -34,7 +34,8 @@ On the same kind of machine, with tmpfs. The first three rows had 8 cores and co
 
 Each environment took 11 to 15 s, the tenth as little as any. An earlier run had not ended within 185 s, its preparation included, which this rate explains.
 
-**The large write misses 500 MB/s.** Unlike the small one, it lasts long enough to overlap its uploads; whether they slow it was not measured. Beside the other rows, on 8 cores, it reached 190 MB/s, and 47 in a live directory.
+**The large write misses 500 MB/s.** Its own uploads slow it: a third run reached 390 MB/s, and one with the site cut off until its end 958, which left the total at 18 s.
+What the writer and the uploads contend for was not traced. Beside the other rows, on 8 cores, it reached 190 MB/s, and 47 in a live directory.
 
 ## Result on three cores
 
