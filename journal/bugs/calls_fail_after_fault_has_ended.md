@@ -8,4 +8,4 @@
   The two closes may have been [the isolation at the start of a round](saves_fail_as_catch_up_ends.md), which is fixed. The three other calls and the read cannot:
   that message comes from a change for another owner, which fails until the catch-up has ended.
 - **Fix.** None has been tried.
-- **Test.** None is small enough for CI. The run was not repeated.
+- **Test.** None is small enough for CI. At b6b428fa the same command passed, with 32 cores to itself. It was not repeated on an overloaded machine.
