@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -84,14 +85,25 @@ func TestDescriptionsAreCountedOnce(t *testing.T) {
 	require.False(t, HaveDescriptions(descriptors, 2), "a reused number is no description of the file")
 }
 
+// This keeps the tests off the main thread, whose descriptor table is that of Self.
+func init() { runtime.LockOSThread() }
+
+// unshareDescriptorTable gives the test's thread its own table. Otherwise glibc, which opens a file
+// as the runtime starts a thread, can occupy a number for a moment. The thread ends with the test.
+func unshareDescriptorTable(t *testing.T) (thread uint32) {
+	runtime.LockOSThread()
+	require.NoError(t, unix.Unshare(unix.CLONE_FILES))
+	return uint32(unix.Gettid())
+}
+
 func TestScannerReadsALargeTableOnce(t *testing.T) {
-	directory := t.TempDir()
+	thread, directory := unshareDescriptorTable(t), t.TempDir()
 	files, targets := make([]*os.File, 2*maxUncachedCount), make([]Target, 2*maxUncachedCount)
 	for index := range files {
 		files[index], targets[index] = openFile(t, filepath.Join(directory, strconv.Itoa(index)), os.O_WRONLY)
 	}
 	var scanner Scanner
-	owner, openTime := ReadStatus(Self), time.Now().Add(-maxInstallDelay)
+	owner, openTime := ReadStatus(thread), time.Now().Add(-maxInstallDelay)
 	require.Len(t, scanner.FindWriteDescriptors(owner, targets[0], openTime), 1)
 	duplicateFile(t, os.Stdin) // It takes the number that the scan itself had open.
 	cached := scanner.indexesByProcess[Self]
