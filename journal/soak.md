@@ -94,6 +94,34 @@ Most of those saves are superseded and refused in milliseconds, but one in a hun
 Nothing leaked. In a cut of four minutes with a retention of 12 s, the bucket's remaining objects grew by 20 of 256 KiB a minute, which is the count of files that the races saved. The workload never deletes those, at any `--load`.
 No frame that was saved between 50 and 130 s earlier remained. With 8 connected mounts the races add about 0.6% a minute to each site of the run above (computed). That run's capacity omitted them.
 
+## The full run after those changes
+
+Both defects of the test were corrected first. The recorder now settles failed saves for as long as it advances, with the same 80 s for each call. The capacity counts the races' files, which adds about 21% to the free space.
+An independent reviewer, a model, computed that a site would still fill if deletion stopped in the cut.
+
+One run of 30 minutes, with the product of f425c8dc, on 32 cores and tmpfs. **It met every condition but one time bound, so it still exits with 1.** In 2.5 million operations nothing was lost and no read was wrong.
+
+| Interval | Frames/min, of 40,000 | Failed saves outside the cut-off site's outage | Save p50; p99, ms | Sites, % full |
+| --- | --- | --- | --- | --- |
+| Before any fault | 39,996 | 0 | 186; 332 | 80 to 82 |
+| A volume's loss and replacement | 39,999 | 0 | 185; 333 | Up to 92 at its site |
+| The restart of all 39 nodes | 39,971 | 0 | 246; 804 | 81 to 83 |
+| The cut of 10 minutes; a third of the mounts cannot save | 26,664 | 0 | 275; 447 | The connected ones stayed at 94 to 95 and 92 to 93 for its last 4.5 minutes |
+| Last third | 39,996 | 0 | 187; 330 | 89, 85 and 85 at the end |
+
+**Growth stopped in the cut,** after 5.5 minutes, of which the exclusion and the retention are 4. Outside it, the sites grew by 5 to 9 points in the 30 minutes; the races' files are never deleted.
+The largest meta node stayed near 0.8 GiB and never exceeded 1.0. The largest mount grew from 0.7 to 0.9 GiB in the last third, and the largest volume from 0.28 to 0.37 GiB.
+
+**The miss: 84 calls waited 10 to 15.2 s.** The five that the report prints are reads at the returning site, of frames that were saved during the cut. They succeeded. Its catch-up had 285,000 records left after 7 s, and ended after 25 s,
+which is 18,000 a second of overwrites, removals and expiries, beside the load and with 24 of the 32 cores busy.
+
+| Start of a read or `stat` at that site, s after the cut | 0 to 4 | 4 to 11 | 11 to 16 | 16 to 22 |
+| --- | --- | --- | --- | --- |
+| Longest | 2.4 | 15.2 | 10.0 | 6.5 |
+
+The longest ended 19 to 23 s after the cut, as the catch-up did. Here the cut is three times the retention, so a frame's current version at that site has often [expired at the others](deletion-in-a-cut.md#the-price).
+Each lookup waits up to 7 s for such a version to be superseded. That one open waits more than once is inferred, and it is not fixed. Skipping those states in one step would remove the wait.
+
 ## Power loss
 
 `power-loss-site` serves each data directory through FUSE, logs what each write replaces, and undoes the writes that no fsync followed. Changes to directories count as durable.

@@ -82,12 +82,14 @@ The tests are `TestVerificationOnSiblingOutlastsSilenceButNotAnOutage` and `Test
     shotfs bench faults --topology internal/devcluster/topology/three-sites-striped.yaml --faults 50 --load 0.5 \
         --slow-volumes --upgrade-from BINARY_OF_846fced --old-frames 200
 
-It stores 14 GB. Each row is one run on 7 cores and tmpfs.
+It stores 14 GB. Each row is one run on tmpfs, and on 7 cores unless it says otherwise.
 
 | Build | Duration | Result |
 | --- | --- | --- |
 | 712e7ed6, with only the first change to verification | 11 minutes | 3 violations of P5: a read at a cut-off site, and two renames of 10.1 and 15.0 s |
 | 141976cc | 8.4 minutes | No violation. The longest wait in an outage was 8.4 s |
+| 141976cc, on 32 cores | 4 minutes | [A lost update](retry_commits_under_own_mounts_lock.md), and no other violation |
+| 8489b18c, which fixes that, on 32 cores | 4 minutes | No violation. The longest wait in an outage was 8.3 s |
 
 **Open: calls stall after a retirement on saturated processors.** Those renames began just after `site retire`, when the repair of the lost site's copies starts and the run adds a site.
 The first guess, a compiler on the same cores, was wrong: the passing run also had renames of 14 s and lookups of 13 s at that point. They needed no lost site, so the bound of 10 s did not apply to them.
