@@ -208,3 +208,41 @@ and a lookup, which passes one, was slow on machines that also send frames:
 | `sof`'s writers | 11; 46; 113 |
 | `lon`'s | 21; 52; 254 |
 | The starved one | 154; 498; 1,070 |
+
+## The final code
+
+8489b18c, which has [no direct writes](write-calls.md#removed-direct-writes), ran `real-peak.yaml` once on 251 machines of four cores. In the second load `lon`'s leader was killed at 6 s, a volume of each site at 10 s, and another of `lon` at 13 s.
+The first load had left as little as 4 GB on a volume's disk. No read was wrong.
+
+| | 60 s, healthy | 30 s, with faults |
+| --- | --- | --- |
+| Saved; timed out; saved after over 60 s | 39,995; 7; 132 | 19,998; 0; 0 |
+| Frames verified at another site | 36,018 | 18,462 |
+| Plain TCP; the limit; its share, to the last close | 35.7 GB/s; 61,280 frames/min; 36% (21,893) | 35.7 GB/s; 59,662; 57% (34,229) |
+| Least possible time; the run's | 60.2; 109.6 s | 30.2; 35.1 s |
+| Half of the writers, 90% and the last had finished at | 60.7, 61.7 and 109.6 s | 32.0, 32.4 and 35.1 s |
+| The mean save: in `write`; in `close` | 1,346; 533 ms | 235; 1,103 ms |
+| Close: p50; p99 | 0.50; 1.10 s | 0.90; 3.31 s |
+| Publish: p50; p99 | 0.45; 1.54 s | 0.49; 1.35 s |
+| A cold shot after its last close: p50; deliveries over 60 s | 5.5 s; 55 of 210 | 5.7 s; none of 108 |
+| CPU of `lon`'s volumes: shotfs; tunnel and interrupts; stolen; idle | 22; 36; 7; 32% | 25; 37; 6; 30% |
+| CPU of `lon`'s writers: mount; the load; stolen; idle | 27; 22; 6; 33% | 26; 16; 4; 43% |
+| Bytes into volume machines per saved byte; CPU s/GB of volumes; of mounts | 3.14; 21.6; 9.7 | 3.41; 19.6; 9.3 |
+| The last three writers: their end; CPU withheld | 110, 97 and 86 s; 26, 47 and 41% | 35, 35 and 33 s; 28, 27 and 3% |
+
+**The healthy minute misses "all saved", because of three of the 80 writers.** The other 77 had finished after 64.2 s, and the volumes kept up. Those three were 10 to 11% idle, and spent their time in `write`.
+The saves that timed out were all on the first. Nearly every shot of `lon` has a frame on one of them, so deliveries waited for frames that were not saved yet.
+A writer needs 17.4 CPU s/GB for its mount and its calls, against about 12 in the run with direct writes, in which a writer kept up although its host withheld 52%. The hosts differed, but [one machine](write-calls.md#removed-direct-writes) shows the same direction.
+So removing that wrong answer probably cost this row. What stands in the way is a cheap `write` that still tells the mount where a synchronous call ends.
+
+**The publish target is missed, and the network's queue is not the cause, as we had guessed.** Each writer also timed five TCP handshakes a second with a voter of its site.
+
+| p50; p90; p99, ms | Handshake | Lookup |
+| --- | --- | --- |
+| `lon`'s other 47 writers | 3; 9; 25 | 29; 83; 437 |
+| The last three | 14; 42; 87 | 191; 576; 962 |
+| The other sites' | 3; 18; 46 | 13; 61; 183 |
+
+Of the slowest 1%'s 2.0 s, `create`, `rename` and the reader took 1.6 s. Without the publishes that involved those three machines, p99 is 1.34 s.
+A second cause is periodic. About every 16 s, `lon`'s voters received two to four times their usual bytes for one or two seconds. In the largest burst, at 21 to 23 s, the leader was 1 to 2% idle, and 22 of 50 publishes took over a second.
+Without that window p99 is 1.17 s. The previous run also had slow publishes at 22 s. Whether the load or the product sends those bursts was not traced.

@@ -10,5 +10,5 @@ Each question was written before its run. [real-peak.md](real-peak.md#questions-
 | Does a cheaper `write` remove the tail of the 60 s peak? | The tail comes from unequal hosts | `real-peak.yaml` | [There was no tail](real-peak.md#the-minute-with-cheaper-writes), on better hosts |
 | Do publishes, placement and expiry keep up with 400,000 files a minute? | Six sites at that rate need more than 32 cores | `small-files.yaml` | [Placement and expiry do; creates do not](background-rates.md#on-separate-machines) |
 | Were the read replicas of four cores what limited that run? | The same | `small-files.yaml`, with 8 cores for them | [Yes, and the leader is next](background-rates.md#with-eight-cores-for-the-read-replicas) |
-| Does the final code carry the peak for 60 s, healthy and with faults? How much of a publish's tail is the network's queue? | The peak is 8.7 GB/s | `real-peak.yaml` | |
+| Does the final code carry the peak for 60 s, healthy and with faults? How much of a publish's tail is the network's queue? | The peak is 8.7 GB/s | `real-peak.yaml` | [The volumes do, but three starved writers do not](real-peak.md#the-final-code). The queue is a small part |
 | Do the six-site fault run, the one with slow volumes and the soak pass after the last fixes? | Each needs 32 cores to itself, for an hour in all | One of 32 cores | The first passed, and the second [after a fix](bugs/slow_volume_in_fault_runs.md#the-whole-run). The soak [broke one time bound](soak.md#the-full-run-after-those-changes) |

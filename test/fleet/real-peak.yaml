@@ -15,7 +15,7 @@ machines: # `fleet prepare` assigns its hosts in this order.
   van: {voter: 3, volume: 17, client: 6}
   mum: {voter: 3, volume: 17, client: 6}
   sel: {voter: 3, volume: 17, client: 6}
-data_directory: /var/lib/shotfs-fleet # On each machine. Volumes store 2.5 bytes per saved byte, and cache what their site reads.
+data_directory: /var/lib/shotfs-fleet # On each machine. Volumes store 2.5 bytes per saved byte, and cache what their site reads: 24 GB is barely enough.
 client_mounts: 1
 fanout_port: 7420 # Of a machine's first mount; further ones count up. The default is any free port. The others are 7410 to 7412.
 main_job_only: true # No bench clients, scenes or histories; see studio.yaml for those.
