@@ -84,7 +84,7 @@ After each run, wrong events are added to a copy of the history. All 88 rules th
 
 A build with five checks removed ran three times through one long cut, with three volumes per site.
 
-A fourth such run, with a cut of 100 s, timed out before its audit. None of its first reads failed after the catch-up.
+A fourth such run, with a cut of 100 s, timed out before its audit, while `errors --retry` took 194 s for 1,094 failed saves of one mount. None of its first reads failed after the catch-up.
 
 | Removed | Reported |
 | --- | --- |
@@ -92,7 +92,7 @@ A fourth such run, with a cut of 100 s, timed out before its audit. None of its 
 | The owner's seal check | V1, in one of three runs. Mounts refuse most changes themselves |
 | The verification of the bucket's object before a drop | W1 and `fsck`, in every run |
 | The refusal of a snapshot whose owner has not confirmed it | T4, with T2 or T6, in both runs whose cut let such a snapshot begin |
-| The refusal of deleted versions at a returning site | **Not reported.** The catch-ups were too short for a reader to meet a deleted version, so this check is weak evidence for X2 |
+| The refusal of deleted versions at a returning site | **Not reported.** The catch-ups were probably too short for a reader to meet a deleted version, so this check is weak evidence for X2 |
 
 ## Not covered
 
