@@ -20,6 +20,7 @@ The wrong guess behind the third: that the hash chain alone exposes every fork. 
 compare positions only, so each acknowledgement of durability needs a hash as well.
 
 After the further fixes in [fault-tests.md](fault-tests.md), seeds 1 to 10,000 passed at 7dd1001 and at 9d6f2be.
+At f99868f2 and at 8489b18c all but one of them passed. Seed 5266 is [an open bug](bugs/joining_site_keeps_void_records.md).
 
 ## What the random runs do not catch
 
