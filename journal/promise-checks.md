@@ -70,7 +70,8 @@ A third run was stopped before it had a result, because its own check of another
 | [A failed `snapshot create` leaves its snapshot](bugs/snapshot_outlives_failure_in_new_cut.md) in the first 7 s of a cut | Open |
 | [Closes wait again](bugs/restarted_voters_restart_outage_count.md) after every voter of their site has restarted during another site's cut | Open |
 
-Three reports were errors of the check. No second model has reviewed these corrections.
+Three reports were errors of the check. A second model reviewed these corrections. The third can hide a violation: it also exempts voters that restarted in turn, which keep their site's confirmation,
+so the cause of that report is only inferred. The final run needed neither the first nor the third.
 
 | Report | Correction |
 | --- | --- |

@@ -93,6 +93,18 @@ a mapping raised the mount's peak memory from 0.9 to 2.1 GB, because writeback u
 - With a window of an eighth of the cache, a model of the loop missed 75% in its second pass: chunks just read displaced those not yet read. A twelfth gives 40%.
   In a cache this small that window slows the first pass from 5.5 to 6.0 s.
 
+### 240 cold frames on the final code
+
+`bench cold --bandwidth 10Gbit/s` on three sites of ten volumes and an idle machine of 32 cores, three runs each in turn. The first run of 846fced was an outlier.
+
+| | 846fced | a4c31036 | Target |
+| --- | --- | --- | --- |
+| Time over bytes / bandwidth | 3.72; 2.01; 1.92 | 1.85; 1.76; 1.73 | 1.25 |
+| A frame's read, p50, ms; the link needs 10.4 | 35.7; 16.0; 15.6 | 15.9; 14.9; 14.9 | |
+| CPU s/GB of volumes and mounts | 29.7; 18.0; 17.3 | 14.3; 14.1; 14.1 | 6 |
+
+[read-path.md](read-path.md#copies-in-the-mount) has what stands in the way.
+
 ## A wrong guess
 
 The first sparse workload read only the written bytes, and stayed at 10.7 s. A writer's chunk starts at a multiple of 4 MiB, with zeros up to its first

@@ -232,7 +232,7 @@ The first load had left as little as 4 GB on a volume's disk. No read was wrong.
 
 **The healthy minute misses "all saved", because of three of the 80 writers.** The other 77 had finished after 64.2 s, and the volumes kept up. Those three were 10 to 11% idle, and spent their time in `write`.
 The saves that timed out were all on the first. Nearly every shot of `lon` has a frame on one of them, so deliveries waited for frames that were not saved yet.
-A writer needs 17.4 CPU s/GB for its mount and its calls, against about 11 in the run with direct writes, in which a writer kept up although its host withheld 52%. The hosts differed, but [one machine](write-calls.md#removed-direct-writes) shows the same direction.
+The mounts and the load generator, with its reads, took 17.4 CPU s/GB, and 14.8 in the second load, against about 11 in the run with direct writes, in which a writer kept up although its host withheld 52%. The hosts differed, but [one machine](write-calls.md#removed-direct-writes) shows the same direction.
 So removing that wrong answer probably cost this row. What stands in the way is a cheap `write` that still tells the mount where a synchronous call ends.
 
 **The publish target is missed, and the network's queue is not the cause, as we had guessed.** Each writer also timed five TCP handshakes a second with a voter of its site.

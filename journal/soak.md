@@ -112,7 +112,7 @@ One run of 30 minutes, with the product of f425c8dc, on 32 cores and tmpfs. **It
 **Growth stopped in the cut,** after 5.5 minutes, of which the exclusion and the retention are 4. Outside it, the sites grew by 5 to 9 points in the 30 minutes; the races' files are never deleted.
 The largest meta node stayed near 0.8 GiB and never exceeded 1.0. The largest mount grew from 0.7 to 0.9 GiB in the last third, and the largest volume from 0.28 to 0.37 GiB.
 
-**The miss: 84 calls waited 10 to 15.2 s.** The five that the report prints are reads at the returning site, of frames that were saved during the cut. They succeeded. Its catch-up had 285,000 records left after 7 s, and ended after 25 s,
+**The miss: 84 calls waited 10 to 15.2 s.** Of those, 56 are reads or `stat` calls at the returning site, which succeeded; the others were not examined. The five that the report prints read frames that were saved during the cut. Its catch-up had 285,000 records left after 7 s, and ended after 25 s,
 which is 18,000 a second of overwrites, removals and expiries, beside the load and with 24 of the 32 cores busy.
 
 | Start of a read or `stat` at that site, s after the cut | 0 to 4 | 4 to 11 | 11 to 16 | 16 to 22 |

@@ -95,6 +95,27 @@ The first rows are `bench bytepath --mounts 2 --writers 4 --duration 8s`. Small 
 
 The last row is `bench deliver --mix farm --rate 300 --publish-rate 10 --duration 14s --kill volume`, with two sites of 12 volumes, 140 ms apart. That is about half of what these cores save, and not the studio's peak.
 
+### The final code, on 32 cores
+
+`bench bytepath --mounts 8 --bytes 8GB --duration 4s`, three runs each in turn on an idle machine. The host withheld CPU from the first run of 846fced. No run had an error.
+
+| Load | Figure | 846fced | a4c31036 |
+| --- | --- | --- | --- |
+| Healthy | MB/s | 420; 1,151; 1,159 | 1,376; 1,639; 1,595 |
+| | Close p99, ms | 1,200; 422; 457 | 293; 257; 269 |
+| | CPU s/GB | 58.6; 24.2; 24.1 | 18.1; 15.7; 16.0 |
+| | Bytes into volumes; on the WAN | 4.26; 1.00 | 2.53 to 2.54; 1.26 to 1.27 |
+| 15% slow | MB/s | 296; 327; 292 | 1,460; 1,603; 1,559 |
+| | Close p99, ms | 2,730; 2,410; 2,330 | 309; 286; 256 |
+| 15% paused | MB/s | 840; 1,056; 968 | 1,215; 1,470; 1,476 |
+| | Close p99, ms | 1,570; 944; 891 | 367; 310; 277 |
+| 15% dead | MB/s | 853; 1,034; 1,087 | 1,293; 1,477; 1,523 |
+| | Close p99, ms | 549; 403; 452 | 322; 311; 311 |
+| 2 GB, with 10 volumes at the other site | A volume's mean sockets | 188 | 169 to 170 |
+| With 40 there | | 368 | 306 to 308 |
+
+Each further volume at the other site adds 4.6 sockets to the mean, against 6 before. That is the price of [fewer bytes](byte-path.md#designs), and of direct reads.
+
 ## What stands in the way
 
 | Target | Cause |
